@@ -10,6 +10,7 @@
 #include "cluster/control/life.h"
 #include "cluster/control/planner.h"
 #include "cluster/control/registrar.h"
+#include "cluster/control/same_host.h"
 #include "cluster/control/stragglers.h"
 #include "cluster/control/succession.h"
 #include "trace/protocol/methods.h"
@@ -124,8 +125,7 @@ class Admission {
         disk_(disk),
         placement_(PlacementOf(state, peers)) {
     for (pb::Tenure& tenure : *state.mutable_roster()) Index(tenure);
-    for (pb::Tenure& tenure : *state.mutable_former())
-      ever_by_host_[tenure.host()].push_back(&tenure);
+    for (const pb::Tenure& tenure : state.former()) hosts_.Add(tenure);
   }
 
   pb::OpenReply Admit(const pb::OpenRequest& request, const HostNames& enrolled) {
@@ -144,20 +144,29 @@ class Admission {
   bool IsOutdated(const pb::OpenRequest& request) {
     const pb::OpenRequest::Stream& own = *OwnStreamOf(request);
     const auto past = past_.find(own.stream());
+    pb::Tenure asked;
+    asked.set_host(own.host());
+    asked.set_host_id(request.host_id());
+    *asked.mutable_origin() = request.origin();
     return open_.contains(own.stream()) || past == past_.end() ||
            past->second.ending() != pb::NOT_ENDED ||
-           std::ranges::any_of(by_host_[own.host()], [&](const pb::Tenure* other) {
-             return other->first_window() > std::max(WindowOf(own.begin()), seal_.read_before());
+           std::ranges::any_of(hosts_.TenuresOf(asked), [&](const pb::Tenure* other) {
+             return other->left_at() == 0 && other->has_origin() &&
+                    other->first_window() > std::max(WindowOf(own.begin()), seal_.read_before());
            });
   }
 
  private:
   void Index(pb::Tenure& tenure) {
     if (tenure.ending() == pb::NOT_ENDED) open_[tenure.stream()] = &tenure;
-    ever_by_host_[tenure.host()].push_back(&tenure);
-    if (!tenure.has_origin()) return;
-    by_boot_[tenure.origin().boot()].push_back(&tenure);
-    by_host_[tenure.host()].push_back(&tenure);
+    hosts_.Add(tenure);
+    if (tenure.has_origin()) by_boot_[tenure.origin().boot()].push_back(&tenure);
+  }
+
+  // On the roster or in `former`.
+  pb::Tenure& Mutable(const pb::Tenure& tenure) {
+    return *FindById(tenure.left_at() == 0 ? *state_.mutable_roster() : *state_.mutable_former(),
+                     tenure.id());
   }
 
   static bool IsOwn(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
@@ -186,22 +195,28 @@ class Admission {
         tenure.set_first_window(std::max(tenure.first_window(), WindowOf(reached) + 1));
       }
     }
-    for (pb::Tenure* other : by_host_[tenure.host()]) {
-      const Nanos gone_by = GoneBy(request, tenure.host(), *other, peers_.Now());
-      if (other->ending() == pb::NOT_ENDED && gone_by != 0 && !other->shares_name() &&
-          other->origin().boot() != request.origin().boot()) {
-        other->set_name_taken_at(begin);
-      }
-      if (other->ending() == pb::NOT_ENDED &&
-          gone_by > peers_.reports().AcknowledgedOf(*other).progress()) {
-        other->set_gone_by(gone_by);
-        other->set_may_have_clone(!IsSameMachine(request.origin(), other->origin()));
-      } else if (other->ending() == pb::NOT_ENDED &&
-                 (gone_by != 0 || RunsBeside(request, *other)) &&
-                 other->origin().run() != request.origin().run()) {
-        other->set_shares_name(true);
-        tenure.set_shares_name(true);
-      }
+    for (const pb::Tenure* other : hosts_.Candidates(tenure)) {
+      if (other->host() == tenure.host()) TakeName(request, begin, tenure, Mutable(*other));
+    }
+  }
+
+  // Notes what it shows about `other` that a live collector begins under the same name.
+  void TakeName(const pb::OpenRequest& request, Nanos begin, pb::Tenure& tenure,
+                pb::Tenure& other) const {
+    const Nanos progress = peers_.reports().AcknowledgedOf(other).progress();
+    if (!other.shares_name() && other.origin().boot() != request.origin().boot() &&
+        other.name_taken_at() <= progress) {
+      other.set_name_taken_at(begin);
+    }
+    if (other.ending() != pb::NOT_ENDED || !other.has_origin()) return;
+    const Nanos gone_by = GoneBy(request, tenure.host(), other, peers_.Now());
+    if (gone_by > progress) {
+      other.set_gone_by(gone_by);
+      other.set_may_have_clone(!IsSameMachine(request.origin(), other.origin()));
+    } else if ((gone_by != 0 || RunsBeside(request, other)) &&
+               other.origin().run() != request.origin().run()) {
+      other.set_shares_name(true);
+      tenure.set_shares_name(true);
     }
   }
 
@@ -284,20 +299,24 @@ class Admission {
 
   // Notes on a host's earlier tenures where the time ends from which their events are missing.
   void Follow(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
-    for (pb::Tenure* other : ever_by_host_[stream.host()]) {
-      const bool ended = OutcomeOf(*other) != pb::NOT_ENDED;
-      if (other->stream() == stream.stream()) {
-        Undergo(LifeEvent::kGoesOn, *other);
+    const pb::Tenure& tenure = *open_.at(stream.stream());
+    for (const pb::Tenure* candidate : hosts_.Candidates(tenure)) {
+      pb::Tenure& other = Mutable(*candidate);
+      const bool stopped = OutcomeOf(other) != pb::NOT_ENDED || other.gone_by() != 0;
+      // The caller has its spool, or has seen that it no longer runs on this machine.
+      const bool replaces =
+          Inherits(request, other.stream()) || (other.gone_by() != 0 && !other.may_have_clone());
+      if (other.stream() == stream.stream()) {
+        Undergo(LifeEvent::kGoesOn, other);
       } else if (!Inherits(request, stream.stream()) &&
-                 ((ended && !other->shares_name()) || other->gone_by() != 0 ||
-                  Inherits(request, other->stream())) &&
-                 other->succeeded_at() <= peers_.reports().AcknowledgedOf(*other).progress()) {
-        other->set_succeeded_at(stream.begin());
+                 (replaces || (stopped && IsSameHost(tenure, other))) &&
+                 other.succeeded_at() <= peers_.reports().AcknowledgedOf(other).progress()) {
+        other.set_succeeded_at(stream.begin());
       }
       // A collector that was given up as silent has died, if the caller has taken its place.
-      if (other->ending() == pb::SILENT && IsOwn(request, stream)) {
-        other->set_gone_by(
-            std::max(other->gone_by(), GoneBy(request, stream.host(), *other, peers_.Now())));
+      if (other.ending() == pb::SILENT && IsOwn(request, stream)) {
+        other.set_gone_by(
+            std::max(other.gone_by(), GoneBy(request, stream.host(), other, peers_.Now())));
       }
     }
   }
@@ -365,10 +384,9 @@ class Admission {
   const uint64_t disk_;
   Placement placement_;
   std::map<StreamId, const pb::Tenure*> open_;
-  std::map<std::string, std::vector<pb::Tenure*>> ever_by_host_;  // Former ones too.
+  HostIndex hosts_;  // Former tenures too.
   // The tenures that have an origin.
   std::map<uint64_t, std::vector<pb::Tenure*>> by_boot_;
-  std::map<std::string, std::vector<pb::Tenure*>> by_host_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "cluster/control/gaps.h"
 #include "cluster/control/life.h"
 #include "cluster/control/restores.h"
+#include "cluster/control/same_host.h"
 
 namespace stitch {
 namespace {
@@ -37,7 +38,7 @@ google::protobuf::RepeatedPtrField<pb::Missing> ListMissing(const pb::ControlSta
     const Nanos progress =
         IsGivenUp(*tenure) ? tenure->gaps().rbegin()->heard_until() : tenure->end().progress();
     missing.set_from(progress != 0 ? progress : StartOf(SlicedFrom(*tenure)));
-    if (tenure->succeeded_at() >= missing.from()) missing.set_to(tenure->succeeded_at());
+    missing.set_to(SucceededAt(*tenure, missing.from()));
     missing.set_reason(reason);
   }
   std::ranges::sort(list, {}, &pb::Missing::from);
@@ -45,22 +46,18 @@ google::protobuf::RepeatedPtrField<pb::Missing> ListMissing(const pb::ControlSta
 }
 
 void NoteEarlierSuccessors(pb::ControlState& state) {
-  std::map<std::string_view, std::vector<pb::Tenure*>> by_host;
+  HostIndex hosts(state.former());
+  for (const pb::Tenure& tenure : state.roster()) hosts.Add(tenure);
   for (auto* tenures : {state.mutable_former(), state.mutable_roster()}) {
-    for (pb::Tenure& tenure : *tenures) {
-      if (!tenure.shares_name()) by_host[tenure.host()].push_back(&tenure);
-    }
-  }
-  for (auto& [host, tenures] : by_host) {
-    std::ranges::sort(tenures, {}, &pb::Tenure::first_window);
-    for (pb::Tenure* ended : tenures) {
-      if (ReasonOf(*ended).empty() || ended->succeeded_at() != 0) continue;
-      const auto next = std::ranges::find_if(tenures, [&](const pb::Tenure* other) {
-        return other->stream() != ended->stream() &&
-               other->first_window() > ended->first_window() &&
-               other->first_window() >= WindowOf(ended->end().progress());
-      });
-      if (next != tenures.end()) ended->set_succeeded_at(StartOf((*next)->first_window() + 1));
+    for (pb::Tenure& ended : *tenures) {
+      if (ReasonOf(ended).empty() || ended.succeeded_at() != 0) continue;
+      Window next = kEndOfTime;
+      for (const pb::Tenure* other : hosts.TenuresOf(ended)) {
+        if (other->stream() != ended.stream() && other->first_window() > ended.first_window() &&
+            other->first_window() >= WindowOf(ended.end().progress()))
+          next = std::min(next, other->first_window());
+      }
+      if (next != kEndOfTime) ended.set_succeeded_at(StartOf(next + 1));
     }
   }
 }

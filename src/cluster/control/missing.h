@@ -8,7 +8,7 @@ namespace stitch {
 // Oldest first: each stream that broke off and has not gone on, and each restore.
 google::protobuf::RepeatedPtrField<pb::Missing> ListMissing(const pb::ControlState& state);
 
-// Releases before 0.4.0 did not note when a host's next collector began. Takes that from the
+// Earlier releases did not always note when a host's next collector began. Takes that from the
 // tenures that are still known, to within a window.
 void NoteEarlierSuccessors(pb::ControlState& state);
 

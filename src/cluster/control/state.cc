@@ -87,7 +87,9 @@ void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
   if (tenure.ending() == pb::SILENT && tenure.has_origin()) {
     tenure.mutable_origin()->clear_within();
   } else {
+    const uint64_t machine = tenure.origin().machine();  // See same_host.h.
     tenure.clear_origin();
+    if (machine != 0) tenure.mutable_origin()->set_machine(machine);
   }
   tenure.clear_addresses();
   tenure.clear_networks();

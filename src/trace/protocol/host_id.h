@@ -12,7 +12,8 @@
 
 namespace stitch {
 
-using HostId = uint64_t;  // Never 0.
+using HostId = uint64_t;
+inline constexpr HostId kNoHost{};
 
 // The id may be shown to anyone, since the key cannot be worked out from it.
 inline HostId IdOfKey(std::string_view key) { return KeyedHash(key, "host") | 1; }

@@ -6,6 +6,7 @@
 #include "cluster/control/gaps.h"
 #include "cluster/control/life.h"
 #include "cluster/control/restores.h"
+#include "cluster/control/same_host.h"
 #include "cluster/results/store/absence_pages.h"
 #include "cluster/results/store/window_set.h"
 #include "query/answers/unwatched.h"
@@ -38,9 +39,9 @@ void Begin(const pb::Tenure& tenure, Window sealed_before, Window now, AbsenceLi
   if (tenure.ending() == pb::SILENT || tenure.ending() == pb::RETIRED) {
     windows.end += kLongestAbsence;
   }
-  if (tenure.left_at() != 0 && tenure.succeeded_at() != 0) {
-    windows.end = std::min(windows.end, WindowOf(tenure.succeeded_at()) + 1);
-  }
+  const Nanos succeeded_at = SucceededAt(tenure, tenure.end().progress());
+  if (tenure.left_at() != 0 && succeeded_at != 0)
+    windows.end = std::min(windows.end, WindowOf(succeeded_at) + 1);
   // Here what came before the end is missing too.
   if (tenure.destroyed_events() > 0) {
     windows = {0, tenure.has_reached() ? windows.end : windows.begin + 1};
@@ -61,24 +62,41 @@ bool WasForgotten(const pb::Tenure& tenure, const pb::ControlState& state) {
              tenure.id();
 }
 
-// `stream` is the absent one if it shared its host's name, and else 0.
-Window PresentAgain(const wire::Absence& absence, StreamId stream,
-                    const std::vector<const pb::Tenure*>& of_host) {
+HostTraits TraitsOf(const wire::StoppedHost& stopped) { return {stopped, stopped.machine()}; }
+
+// A spool serves one collector at a time, so one that ran beside another's last window is a
+// clone's. Recordings of one host may overlap.
+bool RanBeside(const pb::Tenure& tenure, Window last) {
+  return tenure.host_id() != 0 && SlicedFrom(tenure) + kSkewWindows < last;
+}
+
+// Where an absence ends because its host sends again. `absent` is its tenure.
+Window PresentAgain(const wire::Absence& absence, const pb::Tenure& absent,
+                    const HostIndex& roster) {
+  const Window begin = absence.windows().begin();
+  const Nanos last_heard = absent.gaps().empty() || absent.ending() != pb::NOT_ENDED
+                               ? absent.end().progress()
+                               : absent.gaps().rbegin()->heard_until();
   Window first = absence.windows().end();
   Window end = first;
-  for (const pb::Tenure* tenure : of_host) {
+  for (const pb::Tenure* tenure : roster.Candidates(absent)) {
     const pb::Tenure& later = *tenure;
-    // It traces other processes under the same name.
-    if (later.shares_name() && later.stream() != stream && stream != 0) continue;
+    const bool goes_on = later.stream() == absent.stream() && absent.stream() != 0;
+    if (!goes_on && (!IsSameHost(absent, later) || RanBeside(later, WindowOf(last_heard))))
+      continue;
     // A spool's stream may be opened after its successor's.
-    const bool follows =
-        later.id() > absence.tenure() || later.first_window() > absence.windows().begin();
+    const bool follows = later.id() > absence.tenure() || later.first_window() > begin;
     if (!follows || later.first_window() > first) continue;
     first = later.first_window();
     // Unless it goes on where the other ended, it has seen only a part of its first window.
-    end = std::max(first + (first > absence.windows().begin()), later.defined_by());
+    end = std::max(first + (first > begin), later.defined_by());
   }
-  return end;
+  // Only once the cluster has given a host up does another machine take its place.
+  const pb::Ending outcome = OutcomeOf(absent);
+  const bool given_up = outcome == pb::RETIRED || outcome == pb::SILENT || outcome == pb::REPLACED;
+  const Nanos succeeded_at = given_up ? SucceededAt(absent, last_heard) : 0;
+  const bool returned = first != absence.windows().end();
+  return returned || succeeded_at == 0 ? end : std::min(end, WindowOf(succeeded_at) + 1);
 }
 
 bool IsOf(const wire::Absence& absence, const pb::Missing& restore) {
@@ -147,19 +165,18 @@ void NoteNewcomers(const pb::ControlState& state, const wire::Catalog& catalog,
         origin.traces_from() == 0 || catalog.data_from() == 0 ||
         (origin.pool() == 0 && booted < catalog.data_from()))
       continue;
-    const auto names_it = [&](const auto& one) { return one.host() == tenure.host(); };
     const auto precedes = [&](const pb::Tenure& other) {
       return other.id() < tenure.id() &&
-             (names_it(other) || other.origin().boot() == origin.boot());
+             (IsSameHost(tenure, other) || other.origin().boot() == origin.boot());
     };
     if (std::ranges::any_of(state.roster(), precedes) ||
         std::ranges::any_of(state.former(), precedes) ||
         std::ranges::any_of(hosts.stopped(),
                             [&](const wire::StoppedHost& one) {
-                              return one.id() != tenure.id() && names_it(one);
+                              return one.id() != tenure.id() && IsSameHost(tenure, TraitsOf(one));
                             }) ||
         std::ranges::any_of(hosts.absences(), [&](const wire::Absence& one) {
-          return one.unwatched() && names_it(one);
+          return one.unwatched() && one.host() == tenure.host() && one.windows().end() == first + 1;
         }))
       continue;
     // An earlier collector that was stopped before that would be forgotten.
@@ -178,32 +195,38 @@ void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Ho
                                             : 0;
   };
   auto& stopped = *hosts.mutable_stopped();
-  std::multimap<std::string_view, const pb::Tenure*> collectors;
   for (const pb::Tenure& tenure : state.roster()) {
-    if (!tenure.shares_name()) collectors.emplace(tenure.host(), &tenure);
-  }
-  for (const auto& [host, tenure] : collectors) {
-    if (tenure->ending() > pb::CLOSED || end_of(*tenure) == 0 || FindById(stopped, tenure->id()))
+    if (tenure.ending() > pb::CLOSED || end_of(tenure) == 0 || FindById(stopped, tenure.id()))
       continue;
     wire::StoppedHost one;
-    one.set_id(tenure->id());
-    one.set_host(tenure->host());
-    one.set_from(WindowOf(end_of(*tenure)));
+    one.set_id(tenure.id());
+    one.set_host(tenure.host());
+    one.set_host_id(tenure.host_id());
+    one.set_shares_name(tenure.shares_name());
+    one.set_machine(tenure.origin().machine());
+    one.set_from(WindowOf(end_of(tenure)));
     InsertById(stopped, std::move(one));
   }
+  const HostIndex roster = stopped.empty() ? HostIndex() : HostIndex(state.roster());
   for (wire::StoppedHost& one : stopped) {
-    if (!collectors.contains(one.host())) continue;
+    if (one.back()) continue;
     std::vector<Watched> others;
-    for (auto [at, end] = collectors.equal_range(one.host()); at != end && !one.back(); ++at) {
-      const pb::Tenure& other = *at->second;
-      others.push_back({SlicedFrom(other)});
-      if (other.ending() != pb::NOT_ENDED || end_of(other) != 0)
-        others.back().last = WindowOf(end_of(other));
+    const pb::Tenure* next = nullptr;
+    for (const pb::Tenure* other : roster.Candidates(TraitsOf(one))) {
+      Watched watched{SlicedFrom(*other)};
+      if (other->ending() != pb::NOT_ENDED || end_of(*other) != 0)
+        watched.last = WindowOf(end_of(*other));
+      if (watched.last.value_or(kEndOfTime) <= one.from()) continue;
+      if (IsSameHost(TraitsOf(one), *other) && !RanBeside(*other, one.from())) {
+        others.push_back(watched);
+        if (next == nullptr || watched.first < SlicedFrom(*next)) next = other;
+      } else if (other->host() == one.host()) {
+        one.set_name_in_use(true);
+      }
     }
-    const std::optional<WindowRange> unwatched = UnwatchedAfter(one.from(), others);
-    if (!unwatched) continue;
+    if (next == nullptr) continue;
     one.set_back(true);
-    AddUnwatched(one.host(), *unwatched, hosts);
+    AddUnwatched(next->host(), UnwatchedAfter(one.from(), others).value(), hosts);
   }
   EraseIf(stopped, [&](const wire::StoppedHost& one) {
     return (one.back() || one.from() + join::kRememberedWindows < sealed_before) &&
@@ -241,7 +264,7 @@ void NoteEarlierAbsences(const pb::ControlState& state, wire::Catalog& catalog) 
   AbsenceList& absences = *hosts.mutable_absences();
   for (const pb::Tenure& tenure : state.former()) {
     const auto follows = [&](const pb::Tenure& other) {
-      return other.host() == tenure.host() && other.id() > tenure.id();
+      return other.id() > tenure.id() && IsSameHost(tenure, other);
     };
     if ((tenure.ending() == pb::SILENT || tenure.ending() == pb::RETIRED) &&
         std::ranges::none_of(state.former(), follows) &&
@@ -305,18 +328,17 @@ void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& cata
     if (SentNothing(tenure) && !begins.contains(tenure.id()))
       Begin(tenure, sealed_before, WindowOf(tenure.left_at()), absences);
   }
-  absl::flat_hash_map<std::string_view, std::vector<const pb::Tenure*>> by_host;
+  std::optional<HostIndex> roster;
   for (wire::Absence& absence : absences) {
     if (absence.windows().end() <= sealed_before || absence.unwatched()) continue;
-    if (by_host.empty()) {
-      for (const pb::Tenure& tenure : state.roster()) by_host[tenure.host()].push_back(&tenure);
-    }
+    if (!roster) roster.emplace(state.roster());
     const pb::Tenure* absent = FindById(state.roster(), absence.tenure());
-    // Another stream of its name does not stand in for a host that is awaited.
+    // No other stream stands in for one that is awaited.
     if (absence.gap() != 0 && !(absent && IsGivenUp(*absent))) continue;
     if (absent == nullptr) absent = FindById(state.former(), absence.tenure());
-    const StreamId stream = absent != nullptr && absent->shares_name() ? absent->stream() : 0;
-    const Window end = PresentAgain(absence, stream, by_host[absence.host()]);
+    pb::Tenure forgotten;  // Only its name is left.
+    forgotten.set_host(absence.host());
+    const Window end = PresentAgain(absence, absent ? *absent : forgotten, *roster);
     absence.mutable_windows()->set_end(std::max(end, sealed_before));
   }
   Settle(state, catalog, absences);

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+#include <set>
+
 #include "cluster/control/gaps.h"
 #include "cluster/control/restores.h"
 #include "cluster/results/store/absence_pages.h"
@@ -129,6 +132,88 @@ TEST_F(Absences, AreNotEndedByAnotherCollectorOfTheSameName) {
   }
   Seal(50);
   EXPECT_EQ(Absent(0), std::pair(20L, 41L));
+}
+
+// Machines draw their names from a few, and some have the key of one disk image. Each collector is
+// stopped or killed now and then, and may come back under another name.
+TEST_F(Absences, AreTheTimesBetweenEachMachinesCollectorsWhateverTheirNames) {
+  constexpr Window kEnd = 400;
+  using Period = std::tuple<Window, Window, bool>;  // With whether it is unwatched.
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    std::mt19937_64 random(seed);
+    state_.Clear();
+    catalog_.Clear();
+    struct Run {
+      uint64_t machine, key;
+      std::string name;
+      Window first, last;
+      pb::Ending ending;
+      TenureId tenure = 0;
+    };
+    std::vector<Run> runs;
+    std::multiset<Period> expected;
+    for (uint64_t machine = 1; machine <= 5; ++machine) {
+      const bool of_image = random() % 2 == 0;
+      for (Window first = 10 + random() % 50; first < kEnd;) {
+        const Window last = first + 20 + random() % 60, next = last + 10 + random() % 40;
+        const pb::Ending ending = next >= kEnd        ? pb::NOT_ENDED
+                                  : random() % 2 == 0 ? pb::CLOSED
+                                                      : pb::UNCLEAN_END;
+        // With both the key and the name of another, a clone would pass for a spool that has moved.
+        const std::string name = fmt::format("web{}-{}", random() % 2, of_image ? machine : 0);
+        runs.push_back({machine, of_image ? 99 : machine, name, first, last, ending});
+        if (next < kEnd) expected.emplace(last, next + 1, ending == pb::CLOSED);
+        first = next;
+      }
+    }
+    Window sealed = 0;
+    for (Window now = 10; now < kEnd + 20; ++now) {
+      for (Run& run : runs) {
+        if (run.first == now) {
+          pb::Tenure& tenure = Add(run.name, now, pb::NOT_ENDED);
+          run.tenure = tenure.id();
+          tenure.set_stream(tenure.id());
+          tenure.set_host_id(run.key);
+          tenure.mutable_origin()->set_machine(run.machine);
+        }
+        pb::Tenure* tenure = FindById(*state_.mutable_roster(), run.tenure);
+        if (run.last == now && run.ending != pb::NOT_ENDED) {
+          tenure->set_ending(run.ending);
+          tenure->mutable_end()->set_progress(StartOf(now));
+          tenure->mutable_end()->set_next_sequence(1);
+        }
+      }
+      // The seal waits for a killed collector until its spool is back.
+      const bool waits = std::ranges::any_of(expected, [&](const Period& period) {
+        const auto [begin, end, unwatched] = period;
+        return !unwatched && begin <= now && now < end;
+      });
+      if (waits) continue;
+      Seal(sealed = now - 2);
+      EraseIf(*state_.mutable_roster(), [&](const pb::Tenure& tenure) {
+        const bool leaves =
+            tenure.ending() != pb::NOT_ENDED && tenure.end().progress() < StartOf(sealed);
+        if (leaves) KeepInSight(tenure, StartOf(now), state_);
+        return leaves;
+      });
+    }
+    std::multiset<Period> found;
+    for (const Absence& absence : FinalAbsences(catalog_)({0, sealed}))
+      found.emplace(absence.windows.begin, absence.windows.end, absence.unwatched);
+    ASSERT_EQ(found, expected) << "seed " << seed;
+  }
+}
+
+TEST_F(Absences, OfARetiredHostEndWithTheMachineThatHasTakenItsName) {
+  for (const auto& [machine, first, ending, last] :
+       {std::tuple(1, 10, pb::RETIRED, 20), std::tuple(2, 30, pb::NOT_ENDED, 0)}) {
+    pb::Tenure& tenure = Add("a", first, ending, last);
+    tenure.set_host_id(machine);
+    tenure.mutable_origin()->set_machine(machine);
+  }
+  state_.mutable_roster(0)->set_name_taken_at(StartOf(30));
+  Seal(50);
+  EXPECT_EQ(Absent(0), std::pair(20L, 31L));
 }
 
 TEST_F(Absences, LastUntilAStreamThatGoesOnHasDefinedItsSockets) {

@@ -44,7 +44,7 @@ Extent ExtentOf(const Gatherer& gatherer) {
   for (const wire::AwaitedHost& awaited : hosts->awaited())
     extent.awaited.push_back({awaited.host(), awaited.from()});
   for (const wire::StoppedHost& one : hosts->stopped()) {
-    if (!one.back()) extent.stopped.push_back({one.host(), one.from()});
+    if (!one.back() && !one.name_in_use()) extent.stopped.push_back({one.host(), one.from()});
   }
   for (const wire::Supplement& one : hosts->supplements()) {
     const WindowRange kept =
