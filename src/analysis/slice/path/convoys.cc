@@ -39,9 +39,10 @@ bool MayBeSummed(const Activity& hold) {
 
 // As Timeline::WalkBack, for a time that the timeline has all of.
 [[gnu::always_inline]] inline void ForEachHold(const Timeline& holders, Interval time, auto visit) {
-  for (const Span* span = &holders[holders.Before(time.end)] + 1; time.end > time.begin;) {
-    const Nanos begin = std::max((--span)->start, time.begin);
-    visit(Interval{begin, std::exchange(time.end, begin)}, span->activity);
+  const Span* const first = &holders[0];
+  for (ptrdiff_t index = holders.Before(time.end); index >= 0 && time.end > time.begin; --index) {
+    const Nanos begin = std::max(first[index].start, time.begin);
+    visit(Interval{begin, std::exchange(time.end, begin)}, first[index].activity);
   }
 }
 
