@@ -11,7 +11,7 @@
 | 20,000 threads in turn, over 20 s | 0.51 | 0.17 |
 | The hang in Node.js, over its control | 6.5 times | 2.3 times |
 
-**What is left.** A window still lists all of an open hop's calls and segments, which the join needs, at about 0.5 µs each. Paths through goroutines, and those on a host with parked virtual threads, are still walked whole.
+**What is left.** A window still lists all of an open hop's calls and segments, which the join needs, at about 0.5 µs each. A hop with few steps is walked whole too: 500 waiters of a convoy that then hangs cost 8 µs each in a window, as in 0.6.0. Paths through goroutines, and those on a host with parked virtual threads, are still walked whole.
 
 **Cost.** 48 bytes for each segment of such a hop. What is learnt later of an open hop's early time shows only once the hop ends.
 
