@@ -41,6 +41,10 @@ def spooled(tmp_path):
     return list(tmp_path.glob("spool/*.batches"))
 
 
+def kinds_left(tmp_path):
+    return {file.suffix or file.name for file in tmp_path.glob("spool/*")}
+
+
 def test_the_next_collector_delivers_a_killed_ones_spool(cluster, collect, tmp_path):
     cluster.nodes[0].kill()
     first = collect()
@@ -55,8 +59,8 @@ def test_the_next_collector_delivers_a_killed_ones_spool(cluster, collect, tmp_p
     assert audit["lost"]["unclean_end"] == 1
     assert (audit["lost"]["spool_full"], audit["unmatched"]["malformed"]) == (0, 0)
     assert audit["acknowledged"] > 1000
-    # It has a seal only if the cluster made one before it ended.
-    assert {file.suffix for file in tmp_path.glob("spool/*")} - {".seal"} == {".receipt", ".key"}
+    # It has a seal and the secret only if the cluster gave them before it ended.
+    assert kinds_left(tmp_path) - {".seal", "secret"} == {".receipt", ".key"}
 
 
 def test_a_damaged_spool_is_a_counted_loss_and_the_rest_arrives(cluster, collect, tmp_path):
@@ -78,7 +82,7 @@ def test_a_damaged_spool_is_a_counted_loss_and_the_rest_arrives(cluster, collect
     audit = cluster.settle()
     assert 0 < audit["lost"]["spool_damaged"] < audit["acknowledged"]
     assert audit["balanced"] and audit["unmatched"]["late"] == 0
-    assert {file.suffix for file in tmp_path.glob("spool/*")} == {".receipt", ".key", ".seal"}
+    assert kinds_left(tmp_path) - {"secret"} == {".receipt", ".key", ".seal"}
 
 
 def test_a_full_spool_is_a_counted_loss(cluster, collect, tmp_path):

@@ -20,7 +20,7 @@ Ids must agree between the hosts of a tier and across restarts, with nothing for
 The hash is HMAC-SHA256, once for each endpoint and not for each request. Named endpoints keep the plain hash, since their name goes with it.
 
 My first version waited up to a second for the secret. That delays tracing just when a cluster is away, so the collector now looks for it at each poll, and sends no
-endpoint until then. A key made up for that time would have looked like a new endpoint, and then like its end. A copy stays in the spool unless all was delivered.
+endpoint until then. A key made up for that time would have looked like a new endpoint, and then like its end. A copy stays in the spool, [also after a clean stop](../bugs/collector/no-key-after-a-clean-stop.md).
 
 What no key can stop: a reader who can also call the application requests the guessed path, and sees which id appears.
 

@@ -21,6 +21,7 @@ import lab.overhead
 from lab.rig.cluster import Cluster
 from lab.rig.programs import STITCH
 from lab.rig.waiting import wait_until
+from tests.known.mark import expect, known_bug
 
 CONTAINER = "unshare", "--pid", "--fork", "--kill-child"
 SYS_READ, SYS_BPF, GET_MAP = 0, 321, 14
@@ -126,7 +127,8 @@ def test_every_answer_names_the_time_between_a_clean_stop_and_the_next_start(sta
         ), question
 
 
-def test_an_endpoints_id_is_shared_by_a_cluster_and_confirms_no_guess(stack, tmp_path):
+@pytest.mark.parametrize("dies", [False, True])
+def test_an_endpoints_id_is_shared_by_a_cluster_and_confirms_no_guess(stack, tmp_path, dies):
     ours, theirs = (stack.enter_context(Cluster(tmp_path / name, nodes=1)) for name in "ab")
     first, second = serve(stack), serve(stack)
     hosts = (ours, "web-1", first), (ours, "web-2", second), (theirs, "web-1", first)
@@ -139,12 +141,11 @@ def test_an_endpoints_id_is_shared_by_a_cluster_and_confirms_no_guess(stack, tmp
     stop(*collectors)
     ours.settle()
 
-    # A collector dies, and its successor starts while the stitcher is away.
-    doomed = collect(stack, ours, "web-1", "--pid", first.pid)
-    wait_until((ours.data / "web-1/secret").exists, "the secret")
-    time.sleep(0.1)
-    doomed.kill()
-    doomed.wait()
+    # A collector stops or dies, and its successor starts while the stitcher is away.
+    if dies:
+        doomed = collect(stack, ours, "web-1", "--pid", first.pid)
+        doomed.kill()
+        doomed.wait()
     ours.nodes[0].kill()
     successor = collect(stack, ours, "web-1", "--pid", first.pid)
     visit(first, "/shops/alice")
@@ -162,6 +163,22 @@ def test_an_endpoints_id_is_shared_by_a_cluster_and_confirms_no_guess(stack, tmp
         assert len(ours.lines("requests", "--endpoint", asked)) == 3
     with pytest.raises(RuntimeError, match="no request had the endpoint"):
         ours.lines("requests", "--endpoint", "GET /shops/alice")
+
+
+@known_bug("a collector that has never reached its cluster lacks the key for ids")
+def test_a_new_host_that_starts_in_an_outage_has_ids(stack, tmp_path):
+    cluster = stack.enter_context(Cluster(tmp_path / "cluster", nodes=1))
+    server = serve(stack)
+    cluster.nodes[0].kill()
+    collector = collect(stack, cluster, "web-1", "--pid", server.pid)
+    visit(server, "/shops/alice")
+    wait_until(lambda: list(cluster.data.glob("web-1/*.batches")), "spooled batches")
+    cluster.nodes[0].start()
+    wait_until(lambda: not list(cluster.data.glob("web-1/*.batches")), "an empty spool")
+    stop(collector)
+    cluster.settle()
+    (request,) = cluster.lines("requests")
+    expect(request.get("endpoint"), request)
 
 
 def test_a_reader_asks_by_name_for_an_endpoint_that_holds_no_users_text(stack, tmp_path):

@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import sys
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -12,7 +13,7 @@ from tracing import family_of
 
 from lab.grade.product import Source
 from lab.rig.cluster import Cluster
-from lab.rig.hosts import collect_command
+from lab.rig.hosts import await_tracing, collect_command
 from lab.rig.network import free_port, listening
 from lab.rig.processes import running
 from lab.rig.programs import STITCH, output
@@ -115,3 +116,66 @@ def test_a_collector_whose_deputy_is_killed_says_so_and_ends(record):
     os.kill(family_of(recorder.process.pid)[1], signal.SIGKILL)
     recorder.finish(check=False)
     assert recorder.process.returncode == 1 and "has been killed" in recorder.log
+
+
+@pytest.mark.parametrize("spool_is_made", [False, True])
+def test_root_collects_with_a_users_certificates_and_spool(tmp_path, spool_is_made):
+    home, log = tmp_path / "home", tmp_path / "log"
+    output(STITCH, "certs", "--output", home / "certs")
+    if spool_is_made:
+        (home / "spool").mkdir()
+    output("chown", "-R", "1234:1234", home)
+    home.chmod(0o750)
+    certs = home / "certs/collector"
+    with (
+        Cluster(tmp_path / "cluster", nodes=1, flags=[f"--tls={home / 'certs'}"]) as cluster,
+        running(["sh", "-c", "while sleep 0.1; do :; done"]) as app,
+        log.open("w") as errors,
+    ):
+        cluster.client_flags = [f"--certs={home / 'certs/reader'}"]
+        flags = f"--certs={certs}", f"--pid={app.pid}"
+        words = collect_command(cluster.address, home / "spool", "web", *flags)
+        with running(words, stderr=errors) as collector:
+            await_tracing(log)
+            assert_only_deputies_have_rights(collector.pid)
+            wait_until((home / "spool/secret").exists, "the cluster's secret")
+            with (certs / "ca.pem").open("a") as file:
+                file.write("\n")
+            wait_until(lambda: "using the new certificates" in log.read_text(), "a reload")
+            collector.terminate()
+            assert collector.wait() == 0
+        assert cluster.settle()["acknowledged"] > 0
+
+
+@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_collector_closes_its_stream_whatever_befalls_its_deputies(tmp_path, fate):
+    log = tmp_path / "log"
+    # New programs give the deputies work.
+    command = f"while sleep 0.1; do {sys.executable} -c 'import ssl, time; time.sleep(0.3)'; done"
+    with (
+        Cluster(tmp_path / "cluster", nodes=1) as cluster,
+        running(["sh", "-c", command]) as app,
+        log.open("w") as errors,
+    ):
+        words = collect_command(cluster.address, tmp_path / "spool", "web", f"--pid={app.pid}")
+        with running(words, stderr=errors) as collector, ExitStack() as ends:
+            await_tracing(log)
+            wait_until((tmp_path / "spool/secret").exists, "the cluster's secret")
+            for deputy in family_of(collector.pid)[1:]:
+                with suppress(ProcessLookupError):
+                    handle = os.pidfd_open(deputy)
+                    ends.callback(end, handle)
+                    signal.pidfd_send_signal(handle, fate)
+            if fate == signal.SIGSTOP:
+                for _ in range(20):
+                    sent = cluster.json("audit")["acknowledged"]
+                    wait_until(lambda n=sent: cluster.json("audit")["acknowledged"] > n, "events")
+                collector.terminate()
+            assert collector.wait(120) == (0 if fate == signal.SIGSTOP else 1)
+        assert not cluster.settle()["lost"].get("unclean_end")
+
+
+def end(handle):
+    with suppress(ProcessLookupError):
+        signal.pidfd_send_signal(handle, signal.SIGKILL)
+    os.close(handle)

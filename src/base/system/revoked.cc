@@ -6,11 +6,11 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
-#include <fstream>
 #include <optional>
 
 #include "base/core/error.h"
 #include "base/core/log.h"
+#include "base/system/certificate_files.h"
 
 namespace stitch {
 namespace {
@@ -35,12 +35,12 @@ std::optional<std::string> ParseSerial(absl::string_view word) {
 
 // Adds the numbers of a list, if there is one. Returns its first fault.
 std::string ReadList(const std::filesystem::path& path, Serials& serials) {
-  if (std::error_code error; !exists(path, error) && !error) return "";
-  std::ifstream file(path);
-  std::string text;
-  std::getline(file, text, '\0');
-  if (!file.eof()) return fmt::format("cannot read {} as text in UTF-8", path.string());
-  text = absl::StrReplaceAll(text, {{"\xEF\xBB\xBF", ""}, {"\r\n", "\n"}, {"\r", "\n"}});
+  const std::optional<std::string> bytes = ReadCertificateFile(path);
+  if (!bytes && (errno == ENOENT || errno == ENOTDIR)) return "";
+  if (!bytes || bytes->find('\0') != std::string::npos)
+    return fmt::format("cannot read {} as text in UTF-8", path.string());
+  const std::string text =
+      absl::StrReplaceAll(*bytes, {{"\xEF\xBB\xBF", ""}, {"\r\n", "\n"}, {"\r", "\n"}});
   std::string fault;
   int number = 0;
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {

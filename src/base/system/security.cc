@@ -2,11 +2,9 @@
 
 #include <arpa/inet.h>
 
-#include <fstream>
-#include <sstream>
-
 #include "base/core/error.h"
 #include "base/core/number.h"
+#include "base/system/certificate_files.h"
 
 namespace stitch {
 
@@ -14,14 +12,13 @@ std::string ServerName(std::string_view role) { return fmt::format("{}.stitch.in
 
 std::string ReadPem(const Security& security, const char* name) {
   const std::filesystem::path path = security.certs / name;
-  std::ostringstream text;
-  text << std::ifstream(path).rdbuf();
-  if (text.view().find("-----BEGIN ") == std::string_view::npos) {
+  std::string text = ReadCertificateFile(path).value_or("");
+  if (text.find("-----BEGIN ") == text.npos) {
     throw Error("cannot read {} as PEM: --certs takes one role's folder from `stitch certs`",
                 path.string());
   }
-  if (!text.view().ends_with('\n')) text << '\n';
-  return text.str();
+  if (!text.ends_with('\n')) text += '\n';
+  return text;
 }
 
 std::string SuspectTls(std::string_view cause) {

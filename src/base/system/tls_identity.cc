@@ -4,6 +4,8 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "base/system/certificate_files.h"
+
 namespace stitch {
 
 void UseIdentity(boost::asio::ssl::context& context, const std::string& chain,
@@ -11,11 +13,14 @@ void UseIdentity(boost::asio::ssl::context& context, const std::string& chain,
   // Or OpenSSL would ask the terminal for an encrypted key's password.
   context.set_password_callback([](size_t, auto) { return std::string(); });
   boost::system::error_code error;
-  if (context.use_certificate_chain_file(chain, error)) {
+  const std::string chain_text = ReadCertificateFile(chain).value_or("");
+  const std::string key_text = ReadCertificateFile(key).value_or("");
+  if (context.use_certificate_chain(boost::asio::buffer(chain_text), error)) {
     throw boost::system::system_error(error, chain + " must hold a certificate in PEM");
   }
   // A key of another algorithm than the certificate's loads with no error.
-  if (!context.use_private_key_file(key, boost::asio::ssl::context::pem, error) &&
+  if (!context.use_private_key(boost::asio::buffer(key_text), boost::asio::ssl::context::pem,
+                               error) &&
       SSL_CTX_check_private_key(context.native_handle()) != 1) {
     error = boost::asio::error::invalid_argument;
   }

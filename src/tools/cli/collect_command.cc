@@ -10,6 +10,7 @@
 #include "tools/launch/tracing_mark.h"
 #include "trace/collector/deputy/confinement.h"
 #include "trace/collector/deputy/deputy.h"
+#include "trace/collector/deputy/own_files.h"
 #include "trace/collector/scribe.h"
 #include "trace/collector/secret.h"
 #include "trace/ship/sender.h"
@@ -38,6 +39,7 @@ uint64_t ParseClusterId(const std::string& text) {
 }
 
 int CollectOneStream(Options options) {
+  ShareCertificates(options.sender.cluster.security.certs);
   Collector collector(options.collector);
   // A command is a child of this process.
   const Presence presence({options.collector.cgroup,
@@ -50,7 +52,9 @@ int CollectOneStream(Options options) {
   options.sender.presence = &presence;
   options.sender.host = collector.host();
   MakeSpool(options.sender.spool);
+  const HeldFolder spool(options.sender.spool);
   Confine({options.sender.spool, options.sender.cluster.security.certs, true});
+  const std::filesystem::path given_spool = std::exchange(options.sender.spool, spool.Path());
   Sender sender(options.sender);
   // It stays in the spool for a successor, which may start while the cluster is out of reach.
   const std::filesystem::path secret_file = options.sender.spool / "secret";
@@ -75,12 +79,10 @@ int CollectOneStream(Options options) {
     sender.Drain(kPatience);  // It may have closed its stream.
     throw;
   }
-  if (sender.Drain(kPatience)) {
-    scribe.Post([&] { unlink(secret_file.c_str()); });
-  } else {
+  if (!sender.Drain(kPatience)) {
     const ShipCounts counts = sender.counts();
     Log("{} events wait in {}, and the next collector that uses it will send them", counts.spooled,
-        options.sender.spool.string());
+        given_spool.string());
     if (counts.unspooled > 0) {
       Log("{} more could not be written there and are lost, which it will report",
           counts.unspooled);

@@ -26,6 +26,7 @@ constexpr Nanos kShortestEpoch = 100 * kMillisecond;
 constexpr Nanos kLongestSleep = 250 * kMillisecond;
 // An epoch ends early with this many, which bounds the catalog however fast objects come and go.
 constexpr size_t kEpochDefinitions = 1 << 14;
+constexpr uint32_t kEpochsToEnrol = 5;
 constexpr uint64_t kMaxIds = 4'000'000'000;
 
 // The least time between two looks. No CPU makes events fast enough to fill its ring in that.
@@ -104,6 +105,7 @@ Collector::~Collector() {
 // These three have threads that read traced programs' files.
 void Collector::Dismantle() {
   constexpr Nanos kPatience = 20 * kSecond;  // Many probes take long to remove.
+  deputy::StopWaiting();
   auto finish = [probe = std::move(probe_), labeler = std::move(labeler_),
                  catalog = std::move(catalog_)]() mutable {
     probe.reset();
@@ -157,6 +159,9 @@ int Collector::Trace(const BatchSink& sink) {
     } catch (const TracedByAnother&) {
       batcher.Close();
       throw;
+    } catch (const deputy::ChiefKilled&) {
+      batcher.Close();
+      throw;
     }
     if (probe_->ids_used() > kMaxIds) {
       batcher.Close();
@@ -198,7 +203,9 @@ void Collector::Step(Batcher& batcher) {
   const Nanos previous = harvest_.progress;
   probe_->Poll(harvest_);
   period_ = std::min(harvest_.progress - previous, kLongestSleep);
-  if (harvest_.secret.empty()) harvest_.secret = secret_source_();
+  // The spool's secret may be that of a cluster which has since been replaced.
+  if (harvest_.secret.empty() || catalog_->epoch() < kEpochsToEnrol)
+    harvest_.secret = secret_source_();
   catalog_->UseSecret(harvest_.secret);
   for (const cgroups_record& record : harvest_.cgroups) catalog_->Define(record);
   for (const thread_record& record : harvest_.threads) catalog_->Define(record);

@@ -17,6 +17,7 @@
 #include <filesystem>
 
 #include "base/program/process.h"
+#include "base/system/certificate_files.h"
 #include "trace/collector/deputy/chief.h"
 #include "trace/collector/deputy/mounts.h"
 #include "trace/collector/programs.h"
@@ -28,9 +29,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::array<std::string_view, 2> kStartsOfCode = {"\177ELF", "#!"};
-constexpr auto kEndingsOfCode =
-    std::to_array<std::string_view>({".class", ".jar", ".java", ".war", ".py", ".pyc", ".php",
-                                     ".rb", ".js", ".mjs", ".cjs", ".ts", ".pl", ".sh"});
+constexpr auto kEndingsOfCode = std::to_array<std::string_view>(
+    {".class", ".jar",    ".java",  ".war", ".py",  ".pyc",  ".php", ".phtml",
+     ".inc",   ".module", ".theme", ".rb",  ".ru",  ".rake", ".js",  ".mjs",
+     ".cjs",   ".jsx",    ".ts",    ".mts", ".cts", ".tsx",  ".pl",  ".sh"});
 constexpr std::array<std::string_view, 2> kOpenedInProc = {"maps", "mem"};
 constexpr std::array<std::string_view, 5> kReadInProc = {"cmdline", "io", "stat", "status",
                                                          "syscall"};
@@ -124,13 +126,7 @@ Letter List(const char* path, int64_t skipped) {
   return found ? std::move(answer) : Failure();
 }
 
-// The kernel checks the reader's rights at each read of some of these.
-Letter ReadProc(const char* path) {
-  const Letter opened = Open(path);
-  if (opened.error != 0) return Failure(opened.error);
-  const int file = opened.files[0].get();
-  if (!IsInProc(file) || std::ranges::count(kReadInProc, NameOf(file).native()) == 0)
-    return Failure(EPERM);
+Letter ReadWhole(int file) {
   std::string text;
   for (std::array<char, 4096> part{}; text.size() < kLongestText;) {
     const ssize_t bytes = read(file, part.data(), part.size());
@@ -139,6 +135,23 @@ Letter ReadProc(const char* path) {
     text.append(part.data(), bytes);
   }
   return WithText(std::move(text));
+}
+
+// The kernel checks the reader's rights at each read of some of these.
+Letter ReadProc(const char* path) {
+  const Letter opened = Open(path);
+  if (opened.error != 0) return Failure(opened.error);
+  const int file = opened.files[0].get();
+  if (!IsInProc(file) || std::ranges::count(kReadInProc, NameOf(file).native()) == 0)
+    return Failure(EPERM);
+  return ReadWhole(file);
+}
+
+Letter ReadCertificate(const std::string& name) {
+  if (CertificatesFolder().empty() || std::ranges::count(kCertificateFiles, name) == 0)
+    return Failure(EPERM);
+  const Letter opened = Open((CertificatesFolder() / name).c_str());
+  return opened.error != 0 ? Failure(opened.error) : ReadWhole(opened.files[0].get());
 }
 
 // The link is read first, since to follow one to a file could ask a dead file server.
@@ -189,6 +202,11 @@ Letter RunSuccessors(std::span<const int> files) {
 
 }  // namespace
 
+fs::path& CertificatesFolder() {
+  static auto* const folder = new fs::path;
+  return *folder;
+}
+
 bool MayHandOver(int file) {
   const fs::path name = NameOf(file);
   if (IsInProc(file)) return std::ranges::count(kOpenedInProc, name.native()) != 0;
@@ -217,6 +235,8 @@ Letter CarryOut(const Question& order) {
       return List(path.c_str(), order.number);
     case Order::kReadProc:
       return ReadProc(path.c_str());
+    case Order::kReadCertificate:
+      return ReadCertificate(path);
     case Order::kHasTcpSocket:
       return HasTcpSocket(path);
     case Order::kNameProtocol:

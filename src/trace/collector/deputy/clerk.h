@@ -3,6 +3,8 @@
 
 #include <sysexits.h>
 
+#include <filesystem>
+
 #include "trace/collector/deputy/deputy.h"
 
 namespace stitch::deputy {
@@ -10,6 +12,9 @@ namespace stitch::deputy {
 // See RunAgain.
 constexpr const char* kSuccessorVariable = "STITCH_IS_SUCCESSOR";
 constexpr int kAsksForSuccessor = EX_TEMPFAIL;
+
+// The collector's own, if it has any. Clerks keep the value that it had at Appoint.
+std::filesystem::path& CertificatesFolder();
 
 // Returns once its line is closed.
 void BeClerk();

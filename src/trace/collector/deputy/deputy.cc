@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <csignal>
 #include <mutex>
@@ -19,6 +21,7 @@ namespace stitch::deputy {
 namespace {
 
 constexpr timeval kLongestAnswer = {.tv_sec = 2};
+constexpr int kMillisecondsForChief = 5000;
 constexpr size_t kMostStuck = 32;
 constexpr int kMillisecondsToEnd = 5000;
 
@@ -35,6 +38,8 @@ struct Staff {
 
   std::mutex chief_mutex;  // One order at a time.
   Descriptor chief;
+  std::atomic<size_t> owed = 0;  // Its answers for which nobody waits any more.
+  Descriptor stop{eventfd(0, EFD_CLOEXEC), "make an event"};  // See StopWaiting.
 
   std::mutex mutex;  // Guards the rest.
   std::condition_variable returned;
@@ -54,6 +59,16 @@ Letter Failure(int error) { return {{.error = error}}; }
 bool HasEvent(const Descriptor& file, int16_t events, int milliseconds = 0) {
   pollfd watched{file.get(), events};
   return TEMP_FAILURE_RETRY(poll(&watched, 1, milliseconds)) > 0;
+}
+
+bool Send(const Descriptor& line, const Question& question) {
+  return SendLetter(line.get(), {question.order, 0, question.number}, question.text,
+                    question.files);
+}
+
+Letter Receive(const Descriptor& line) {
+  std::optional<Letter> answer = ReceiveLetter(line.get());
+  return answer ? std::move(*answer) : Failure(errno == EAGAIN ? ETIMEDOUT : EPIPE);
 }
 
 // The start of a path that may lead to a file server: "/proc/12" if it is through that process.
@@ -110,16 +125,18 @@ void Dismiss() {
   bool any_stuck = false;
   {
     const std::lock_guard lock(staff.mutex);
-    any_stuck = !staff.stuck.empty() || staff.busy != 0;
+    any_stuck = !staff.stuck.empty() || staff.owed != 0 || staff.busy != 0;
   }
   HasEvent(staff.presence, 0, any_stuck ? kMillisecondsToEnd / 10 : kMillisecondsToEnd);
 }
+
+void StopWaiting() { eventfd_write(TheStaff().stop.get(), 1); }
 
 pid_t ChiefPid() { return TheStaff().chief_pid; }
 
 void CheckChief() {
   if (ChiefPid() != 0 && HasEvent(TheStaff().chief, 0))
-    throw Error("the collector's deputy, process {}, has been killed", ChiefPid());
+    throw ChiefKilled("the collector's deputy, process {}, has been killed", ChiefPid());
 }
 
 bool Has(int capability) {
@@ -128,15 +145,25 @@ bool Has(int capability) {
 }
 
 Letter Ask(const Descriptor& line, const Question& question) {
-  if (!SendLetter(line.get(), {question.order, 0, question.number}, question.text, question.files))
-    return Failure(errno);
-  std::optional<Letter> answer = ReceiveLetter(line.get());
-  return answer ? std::move(*answer) : Failure(errno == EAGAIN ? ETIMEDOUT : EPIPE);
+  if (!Send(line, question)) return Failure(errno);
+  std::array<pollfd, 2> watched = {{{line.get(), POLLIN}, {TheStaff().stop.get(), POLLIN}}};
+  TEMP_FAILURE_RETRY(poll(watched.data(), watched.size(), -1));
+  return watched[1].revents == 0 ? Receive(line) : Failure(EPIPE);
 }
 
 Letter AskChief(const Question& question) {
-  const std::lock_guard lock(TheStaff().chief_mutex);
-  return Ask(TheStaff().chief, question);
+  Staff& staff = TheStaff();
+  const std::lock_guard lock(staff.chief_mutex);
+  for (; staff.owed != 0 && HasEvent(staff.chief, POLLIN); --staff.owed) Receive(staff.chief);
+  const bool is_behind = staff.owed != 0;
+  // Nobody would take up a line that it got to late.
+  if (is_behind && (!question.files.empty() || !HasEvent(staff.chief, POLLOUT)))
+    return Failure(ETIMEDOUT);
+  if (!Send(staff.chief, question)) return Failure(errno);
+  if (!is_behind && HasEvent(staff.chief, POLLIN, kMillisecondsForChief))
+    return Receive(staff.chief);
+  ++staff.owed;
+  return Failure(ETIMEDOUT);
 }
 
 std::optional<Descriptor> Hire(Order order) try {
@@ -155,7 +182,7 @@ Letter AskClerk(const Question& question) {
   const std::string_view process = ProcessOf(question);
   std::optional<Descriptor> line = Borrow(staff, process);
   if (!line) return Failure(errno);
-  Letter answer = Ask(*line, question);
+  Letter answer = Send(*line, question) ? Receive(*line) : Failure(errno);
   const std::lock_guard lock(staff.mutex);
   --staff.busy;
   if (answer.error == ETIMEDOUT) {
@@ -172,8 +199,6 @@ Letter AskOwnClerk(const Question& question) {
   if (ChiefPid() == 0) return CarryOut(question);
   const std::optional<Descriptor> line = Hire(Order::kHireClerk);
   if (!line) return Failure(EAGAIN);
-  constexpr timeval kForEver{};
-  setsockopt(line->get(), SOL_SOCKET, SO_RCVTIMEO, &kForEver, sizeof kForEver);
   return Ask(*line, question);
 }
 

@@ -18,10 +18,16 @@ void Appoint(pid_t command);
 // Ends them all, and waits for a while, since probes take long to remove. They also end when we do.
 void Dismiss();
 
+// From now on, Ask and AskOwnClerk wait for no answer, and fail as if their deputy had ended.
+void StopWaiting();
+
 // 0 if there is none.
 pid_t ChiefPid();
 
-// Throws Error if the chief has been killed.
+struct ChiefKilled : Error {
+  using Error::Error;
+};
+// Throws that if it has been.
 void CheckChief();
 
 // Whether the deputies have it.
@@ -35,11 +41,13 @@ struct Question {
 };
 
 // All of these report a failure in the answer's `error`.
+// ETIMEDOUT means that the chief is stopped or stalled. It still sends a signal when it goes on.
 Letter AskChief(const Question& question);
 // ETIMEDOUT means that a file server does not answer, and others' files can still be had.
 Letter AskClerk(const Question& question);
 // For an order that takes long or leaves something behind. The clerk ends after it.
 Letter AskOwnClerk(const Question& question);
+// Likewise with no limit on its time.
 Letter Ask(const Descriptor& line, const Question& question);
 
 // The line to a new clerk or keeper, which ends when that is closed. Nothing if there is no room

@@ -27,6 +27,7 @@ enum class Order : uint32_t {
   kReadLink,
   kList,
   kReadProc,
+  kReadCertificate,  // The text is the name of a file in CertificatesFolder.
   kHasTcpSocket,     // Whether a link in that folder leads to one.
   kNameProtocol,     // Of the socket that the link leads to.
   kLoadStandIns,     // The files are the kernel side's maps.
