@@ -2,11 +2,15 @@
 
 import contextlib
 import json
+import os
+import signal
 import socket
 import subprocess
 import sys
+import urllib.request
 
 from test_privacy import unpacked
+from tracing import family_of
 
 from lab.rig.programs import STITCH
 from lab.rig.waiting import wait_until
@@ -87,6 +91,33 @@ def test_literals_of_the_code_leave_as_routes_but_not_as_users(record, tmp_path)
     assert calls["GET /shops/*/cart"] == made.count("/wilhelmina/cart") - 10
     listed = ask(recorder.path, "requests", "--endpoint", "GET /kestrel/quote")
     assert len(listed) == made.count("/kestrel/quote")
+
+
+def test_neither_settings_nor_another_program_vouch_for_a_word(record, tmp_path):
+    (tmp_path / "users.json").write_text('["a"]')
+    (tmp_path / "settings.py").write_text('HOOK = "/wilhelmina"')
+    (tmp_path / "admin.py").write_text(SERVER + 'ROUTE = "/ottoline"')
+    (tmp_path / "shop.py").write_text(SERVER)
+    both = f"{sys.executable} admin.py > port & {sys.executable} -m shop -c settings.py; wait"
+
+    def get(port, path):
+        urllib.request.urlopen(f"http://127.0.0.1:{int(port)}{path}").close()
+
+    def is_named(path):
+        get(port, "/hooks/wilhelmina")
+        get((tmp_path / "port").read_text(), path)
+        return has_text(recorder, f"GET {path}")
+
+    with running(tmp_path, "sh", "-c", both) as (shell, port), contextlib.ExitStack() as ends:
+        for server in family_of(shell.pid)[1:]:
+            ends.callback(os.kill, server, signal.SIGKILL)
+        wait_until((tmp_path / "port").read_text, "the other server")
+        with record("--pid", shell.pid) as recorder:
+            wait_until(lambda: is_named("/reports/ottoline"), "that name")
+            for path in ["/shops/ottoline", "/hooks/wilhelmina"] * 40:
+                get(port, path)
+    assert has_text(recorder, "GET /shops/* #") and has_text(recorder, "GET /hooks/* #")
+    assert not has_text(recorder, "/shops/ottoline") and not has_text(recorder, "wilhelmina")
 
 
 JAVA = """

@@ -58,10 +58,27 @@ void Catalog::Define(const cgroups_record& record) {
   cgroups_[record.id] = {{paths, unit_names_.UnitOf(paths)}, epoch_};
 }
 
+Id Catalog::FounderOf(const thread_record& record) {
+  Note<Id>& own = founders_[record.process];
+  Note<Id>& of_file = founders_by_file_[record.program_file];
+  if (own.value == 0)
+    own.value = record.only_forked != 0 && of_file.value != 0 ? of_file.value : record.process;
+  own.epoch = epoch_;
+  of_file = own;
+  return own.value;
+}
+
+CodeWords::Asker Catalog::AskerOf(Id thread) const {
+  const ThreadInfo* const info = FindThread(thread);
+  const auto founder = info != nullptr ? founders_.find(info->process) : founders_.end();
+  if (founder == founders_.end()) return {};
+  return {founder->second.value, info->pid};
+}
+
 void Catalog::Define(const thread_record& record) {
   ++fresh_;
   ThreadInfo info{record.id,  record.process,     record.tid,
-                  record.pid, record.traced != 0, thread_names_.NameOf(record)};
+                  record.pid, record.traced != 0, thread_names_.NameOf(record, FounderOf(record))};
   if (info.traced) {
     auto& [facts, epoch] = processes_[record.process];
     epoch = epoch_;
@@ -268,6 +285,8 @@ void Catalog::NextEpoch() {
   });
   DropNotes(processes_, epoch_);
   DropNotes(programs_, epoch_);
+  DropNotes(founders_, epoch_);
+  DropNotes(founders_by_file_, epoch_);
   DropNotes(labels_, epoch_);
   absl::erase_if(lock_names_, [&](const auto& item) {
     return !labels_.contains(item.first) && epoch_ - item.second.epoch > kUnlabelledEpochs;

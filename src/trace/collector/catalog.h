@@ -42,6 +42,8 @@ class Catalog {
   void Define(ObjectInfo info);
   // Null if there is none. Valid until the next definition or epoch.
   const ThreadInfo* FindThread(Id id) const;
+  // Whose code vouches for the words that the thread reads or writes.
+  CodeWords::Asker AskerOf(Id thread) const;
   const ObjectInfo* FindObject(Id id) const;
   // An object's definition is kept, however old, while its holds add up to more than 0.
   void Hold(Id object, int change);
@@ -108,6 +110,7 @@ class Catalog {
   Id Untold(Id id) const { return told_[id % told_.size()] ^ id; }
   void IntroduceThread(Id id, Batch& batch);
   void IntroduceObject(Id id, Batch& batch);
+  Id FounderOf(const thread_record& record);
   void NoteServing(Id thread, uint16_t port);
 
   TierRules tiers_;
@@ -121,6 +124,10 @@ class Catalog {
   absl::flat_hash_map<Id, Note<ProcessFacts>> processes_;
   // By thread_record::program_file: its name in the last process that had it open.
   absl::flat_hash_map<uint64_t, Note<std::string>> programs_;
+  // The process that each one was forked from with its code, by its id and by its program_file. The
+  // kernel reuses the latter for other scripts.
+  absl::flat_hash_map<Id, Note<Id>> founders_;
+  absl::flat_hash_map<uint64_t, Note<Id>> founders_by_file_;
   absl::flat_hash_map<Id, Note<std::string>> labels_;
   absl::flat_hash_map<Id, Note<LockNamer>> lock_names_;
   absl::flat_hash_map<Id, Note<Cgroups>> cgroups_;

@@ -1,5 +1,7 @@
 #include "trace/collector/class_files.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -7,6 +9,8 @@
 #include <string>
 
 #include "base/core/hash.h"
+#include "trace/collector/authorship.h"
+#include "trace/collector/command_line.h"
 #include "trace/collector/deputy/files.h"
 
 namespace stitch {
@@ -32,25 +36,49 @@ uint64_t FieldAt(std::string_view bytes, size_t at) {
   return number;
 }
 
-}  // namespace
-
-std::vector<std::string> PlacesOnCommandLine(const fs::path& folder) {
-  const std::string line = TextInProc(folder / "cmdline");
-  return absl::StrSplit(line, absl::ByAnyChar({"\0:", 2}), absl::SkipEmpty());
+std::vector<std::string> PlacesOnCommandLine(const fs::path& folder, JavaScope scope) {
+  const absl::string_view separators("\0:=", scope == JavaScope::kInUse ? 2 : 3);
+  return absl::StrSplit(TextInProc(folder / "cmdline"), absl::ByAnyChar(separators),
+                        absl::SkipEmpty());
 }
+
+}  // namespace
 
 fs::path AsSeenBy(const fs::path& folder, const fs::path& place) {
   return folder / (place.is_absolute() ? "root" : "cwd") / place.relative_path();
 }
 
-JavaCode JavaCodeOf(const fs::path& folder) {
+fs::path ScriptOf(const fs::path& folder) {
+  const std::vector<std::string> words =
+      absl::StrSplit(TextInProc(folder / "cmdline"), absl::ByChar('\0'));
+  const std::string script =
+      ScriptAmong(std::span(words).subspan(1), ReadTracedLink(folder / "exe").filename().native());
+  return script.empty() ? fs::path() : AsSeenBy(folder, script);
+}
+
+JavaCode JavaCodeOf(const fs::path& folder, JavaScope scope) {
   JavaCode code;
-  std::vector<std::string> places = PlacesOnCommandLine(folder);
+  const Authorship authorship(folder);
+  absl::flat_hash_map<std::string, bool> new_folders;  // Spares most files a look.
+  const auto is_its_output = [&](const fs::path& file) {
+    const auto [is_new, added] = new_folders.try_emplace(file.parent_path().native());
+    if (added) is_new->second = authorship.IsNew(StatTraced(file.parent_path()));
+    return is_new->second && authorship.MayHaveWritten(StatTraced(file));
+  };
+  std::vector<std::string> places = PlacesOnCommandLine(folder, scope);
   places.emplace_back(".");
+  absl::flat_hash_set<std::string> listed;
   size_t entries_left = kMostFolderEntries;
-  for (const fs::path place : places) {
+  for (const std::string& place : places) {
+    if (!listed.insert(place).second) continue;
+    if (scope == JavaScope::kAllItMayLoad) entries_left = kMostFolderEntries;
     for (fs::path& file : FilesBelow(AsSeenBy(folder, place), entries_left)) {
-      if (file.extension() == ".class") code.classes.push_back(std::move(file));
+      if (file.extension() == ".class") {
+        if (!is_its_output(file)) code.classes.push_back(std::move(file));
+      } else if (scope == JavaScope::kAllItMayLoad &&
+                 (file.extension() == ".jar" || file.extension() == ".war")) {
+        code.archives.push_back(std::move(file));
+      }
     }
   }
   for (TracedEntry& open : ListTraced(folder / "fd")) {
@@ -71,6 +99,7 @@ ClassFiles::ClassFiles(const JavaCode& code) {
       ReadArchive(file->get(), 0, std::max<off_t>(lseek(file->get(), 0, SEEK_END), 0), false);
   }
   std::ranges::sort(hashes_);
+  hashes_.erase(std::ranges::unique(hashes_).begin(), hashes_.end());
 }
 
 bool ClassFiles::Has(std::string_view name) const {

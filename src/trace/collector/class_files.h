@@ -11,16 +11,21 @@
 namespace stitch {
 
 // In these three, `folder` is a process's in /proc.
-std::vector<std::string> PlacesOnCommandLine(const std::filesystem::path& folder);
 std::filesystem::path AsSeenBy(const std::filesystem::path& folder,
                                const std::filesystem::path& place);
+// The script that it runs, as we can open it. Empty if it has none.
+std::filesystem::path ScriptOf(const std::filesystem::path& folder);
 
-// The class files below those places and below a JVM's working folder, and its open archives.
+// The class files below the places on a JVM's command line and below its working folder, but for
+// those that it may have written, and its open archives.
 struct JavaCode {
   std::vector<std::filesystem::path> classes;
   std::vector<std::filesystem::path> archives;
 };
-JavaCode JavaCodeOf(const std::filesystem::path& folder);
+// The second adds the folders that options name, and the archives there,
+// since a server closes those that are idle.
+enum class JavaScope : uint8_t { kInUse, kAllItMayLoad };
+JavaCode JavaCodeOf(const std::filesystem::path& folder, JavaScope scope = JavaScope::kInUse);
 
 class ClassFiles {
  public:

@@ -11,10 +11,13 @@
 #include <set>
 #include <vector>
 
+#include "base/core/hash.h"
+#include "trace/collector/authorship.h"
 #include "trace/collector/class_files.h"
 #include "trace/collector/deputy/files.h"
 #include "trace/collector/jar_classes.h"
 #include "trace/collector/proc.h"
+#include "trace/collector/stacks/closed_file.h"
 
 namespace stitch {
 namespace {
@@ -168,20 +171,11 @@ bool IsWorthSearching(const std::string& path) {
                               [&](const char* part) { return absl::StrContains(path, part); });
 }
 
-// The first file of source code on the command line. Any later one is its input.
 void ReadScript(const fs::path& folder, Script script, Search& search) {
-  constexpr auto kEndings = std::to_array<std::string_view>(
-      {".py", ".js", ".mjs", ".cjs", ".ts", ".rb", ".php", ".pl", ".sh", ".java"});
-  for (const fs::path place : PlacesOnCommandLine(folder)) {
-    const fs::path path = AsSeenBy(folder, place);
-    const std::string start = TextOfTraced(path, 2);
-    if (start.empty() ||
-        (start != "#!" && std::ranges::count(kEndings, place.extension().native()) == 0))
-      continue;
-    search.TakeName(place.filename().native());
-    if (script == Script::kWhole || place.extension() == ".java") search.Read(path);
-    return;
-  }
+  const fs::path path = ScriptOf(folder);
+  if (path.empty() || TextOfTraced(path, 1).empty()) return;
+  search.TakeName(path.filename().native());
+  if (script == Script::kWhole || path.extension() == ".java") search.Read(path);
 }
 
 void ReadClasses(const JavaCode& code, Search& search) {
@@ -200,8 +194,21 @@ bool IsEdgeOfWord(std::string_view text, size_t at) {
            (at + 1 < text.size() && absl::ascii_islower(text[at + 1]))));
 }
 
+uint64_t CodeIdOf(uint32_t pid) {
+  const fs::path folder = ProcFolder(pid);
+  const uint64_t program = StampOf(folder / "exe");
+  if (program == 0) return 0;
+  const fs::path script = ScriptOf(folder);
+  if (!script.empty()) return Mix(program, StampOf(script));
+  // Its arguments and its folder may choose its modules or classes.
+  const struct stat start = StatTraced(folder / "cwd");
+  return Mix(Mix(program, HashBytes(TextInProc(folder / "cmdline"))),
+             Mix(start.st_dev, start.st_ino));
+}
+
 Words FindInCode(uint32_t pid, const Words& words, Script script, const std::stop_token& stop) {
   const fs::path folder = ProcFolder(pid);
+  const Authorship authorship(folder);
   Search search(words, stop);
   std::set<std::string> read = {ReadTracedLink(folder / "exe")};
   ReadScript(folder, script, search);
@@ -209,6 +216,8 @@ Words FindInCode(uint32_t pid, const Words& words, Script script, const std::sto
   for (const Mapping& code : MappedCode(folder)) {
     if (!IsWorthSearching(code.path) || !read.insert(code.path).second) continue;
     if (code.path.ends_with("/libjvm.so")) ReadClasses(JavaCodeOf(folder), search);
+    // It may have compiled that for a request.
+    if (!code.replaced && authorship.MayHaveWritten(StatTraced(FileOf(folder, code)))) continue;
     search.Read(FileOf(folder, code));
   }
   return std::move(search.found());

@@ -28,6 +28,9 @@ inline constexpr size_t kLongestSoughtPart = 32;
 // Whether to read the script that a command line names, or only to take its file's name.
 enum class Script : uint8_t { kByName, kWhole };
 
+// The same for processes that run the same code, however they were started. 0 if it has ended.
+uint64_t CodeIdOf(uint32_t pid);
+
 // Those of `words` that are in its program, its libraries, its script or a JVM's classes. It reads
 // whole files, and none that holds settings or data.
 Words FindInCode(uint32_t pid, const Words& words, Script script = Script::kByName,

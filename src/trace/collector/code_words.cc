@@ -9,7 +9,7 @@ namespace stitch {
 namespace {
 
 constexpr size_t kMostFound = 1 << 14;
-constexpr size_t kMostPrograms = 256;
+constexpr size_t kMostPrograms = 4096;
 constexpr size_t kMostSought = 256;           // For each.
 constexpr Nanos kSearchAgain = 60 * kSecond;  // It may have loaded more code.
 constexpr Nanos kFirstBurst = 5 * kSecond;    // Enough for a host's programs, as tracing starts.
@@ -18,11 +18,11 @@ constexpr Nanos kFirstBurst = 5 * kSecond;    // Enough for a host's programs, a
 
 bool CodeWords::Has(std::string word, Asker asker) {
   const std::lock_guard lock(mutex_);
-  if (found_.contains(word)) return true;
   if (asker.pid == 0) return false;
   if (programs_.size() >= kMostPrograms && !programs_.contains(asker.program)) programs_.clear();
   Program& program = programs_[asker.program];
   program.pid = asker.pid;
+  if (found_.contains({program.code, word})) return true;
   if (program.absent.size() >= kMostSought || SteadyClock() - program.searched > kSearchAgain)
     program.absent.clear();
   if (program.absent.contains(word) || program.wanted.size() >= kMostSought) return false;
@@ -52,19 +52,30 @@ void CodeWords::Work(const std::stop_token& stop) {
     auto& [key, asking] = *next();
     const uint64_t number = key;
     const uint32_t pid = asking.pid;
-    const Words wanted = std::exchange(asking.wanted, {});
+    Words wanted = std::exchange(asking.wanted, {});
+    uint64_t code = asking.code;
     lock.unlock();
-    const Words found = FindInCode(pid, wanted, script_, stop);
+    if (code == 0) code = CodeIdOf(pid);
+    lock.lock();
+    // Another run of the same code may have been searched for them.
+    programs_[number].code = code;
+    const size_t asked = wanted.size();
+    absl::erase_if(wanted, [&](const std::string& word) { return found_.contains({code, word}); });
+    lock.unlock();
+    const Words found =
+        code == 0 || wanted.empty() ? Words() : FindInCode(pid, wanted, script_, stop);
     const bool whole = IsRunning(pid);
     lock.lock();
     if (found_.size() >= kMostFound) found_.clear();
-    found_.insert(found.begin(), found.end());
-    if (!found.empty()) has_news_ = true;
+    for (const std::string& word : found) found_.emplace(code, word);
+    if (!found.empty() || wanted.size() < asked) has_news_ = true;
     Program& program = programs_[number];
     program.searched = SteadyClock();
     if (!whole) continue;
-    program.absent.insert(wanted.begin(), wanted.end());
-    for (const std::string& word : wanted) program.wanted.erase(word);
+    for (const std::string& word : wanted) {
+      if (!found.contains(word)) program.absent.insert(word);
+      program.wanted.erase(word);
+    }
   }
 }
 

@@ -13,7 +13,8 @@
 
 namespace stitch {
 
-// The words that have been found in programs' code. A thread of its own searches for the others.
+// The words that have been found in each program's code. A thread of its own searches for the
+// others.
 class CodeWords {
  public:
   struct Asker {
@@ -31,7 +32,8 @@ class CodeWords {
 
  private:
   struct Program {
-    uint32_t pid = 0;  // The latest that runs it.
+    uint32_t pid = 0;   // The latest that runs it.
+    uint64_t code = 0;  // As CodeIdOf gives it, once that is known.
     Words wanted;
     Words absent;
     Nanos searched = 0;
@@ -43,7 +45,8 @@ class CodeWords {
   std::atomic<bool> has_news_ = false;
   std::mutex mutex_;
   std::condition_variable_any asked_;
-  Words found_;                                      // Guarded by mutex_.
+  absl::flat_hash_set<std::pair<uint64_t, std::string>>
+      found_;                                        // With the code. Guarded by mutex_.
   absl::flat_hash_map<uint64_t, Program> programs_;  // Guarded by mutex_.
   std::jthread worker_;
 };

@@ -40,12 +40,23 @@ std::vector<uint32_t> StatusOf(const fs::path& folder, std::string_view key) {
 std::vector<uint32_t> NumbersOf(const fs::path& folder) { return StatusOf(folder, "NSpid:"); }
 
 // `place` counts from 1 after the name, which may hold anything.
-std::optional<int64_t> StatField(uint32_t pid, int place) {
-  std::string text = TextInProc(ProcessFolder(pid) / "stat");
+std::optional<int64_t> StatField(const fs::path& folder, int place) {
+  std::string text = TextInProc(folder / "stat");
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   for (int field = 1; field < place; ++field) fields >> text;
   int64_t number = 0;
   return fields >> number ? std::optional(number) : std::nullopt;
+}
+
+bool IsOnlyForked(const fs::path& process) {
+  constexpr int kFlags = 7, kNoExec = 0x40;
+  return (StatField(process, kFlags).value_or(0) & kNoExec) != 0;
+}
+
+std::optional<Nanos> UptimeAtBirth(const fs::path& process) {
+  constexpr int kStart = 20;
+  const std::optional<int64_t> ticks = StatField(process, kStart);
+  return ticks ? std::optional(*ticks * (kSecond / sysconf(_SC_CLK_TCK))) : std::nullopt;
 }
 
 }  // namespace
@@ -143,19 +154,35 @@ std::optional<Nanos> CpuTimeOf(uint32_t pid) {
   return time.tv_sec * kSecond + time.tv_nsec;
 }
 
-bool IsOnlyForked(uint32_t pid) {
-  constexpr int kFlags = 7, kNoExec = 0x40;
-  return (StatField(pid, kFlags).value_or(0) & kNoExec) != 0;
-}
+bool IsOnlyForked(uint32_t pid) { return IsOnlyForked(ProcessFolder(pid)); }
 
 Nanos BirthOf(uint32_t pid) {
-  constexpr int kStart = 20;
-  const std::optional<int64_t> ticks = StatField(pid, kStart);
-  if (!ticks) return SteadyClock();
+  const std::optional<Nanos> uptime = UptimeAtBirth(ProcessFolder(pid));
+  if (!uptime) return SteadyClock();
   timespec up{};
   clock_gettime(CLOCK_BOOTTIME, &up);
-  return SteadyClock() - (up.tv_sec * kSecond + up.tv_nsec) +
-         *ticks * (kSecond / sysconf(_SC_CLK_TCK));
+  return SteadyClock() - (up.tv_sec * kSecond + up.tv_nsec) + *uptime;
+}
+
+Founder FounderOf(const fs::path& folder) {
+  constexpr int kMostForks = 16;
+  const std::vector<uint32_t> own = StatusOf(folder, "Tgid:");
+  if (own.empty()) return {};
+  const fs::path program = ReadTracedLink(folder / "exe");
+  fs::path process = fmt::format("/proc/{}", own[0]);
+  for (int forks = 0; forks < kMostForks && IsOnlyForked(process); ++forks) {
+    // A daemon's parent has ended, and another has taken its place.
+    const fs::path parent = ParentFolder(process);
+    if (ReadTracedLink(parent / "exe") != program) break;
+    process = parent;
+  }
+  return {static_cast<uint32_t>(std::stoul(process.filename())),
+          UptimeAtBirth(process).value_or(0)};
+}
+
+uint32_t FileUserOf(const fs::path& folder) {
+  const std::vector<uint32_t> users = StatusOf(folder, "Uid:");
+  return users.empty() ? 0 : users.back();
 }
 
 uint32_t SecondThreadOf(uint32_t pid) {

@@ -54,6 +54,17 @@ bool IsOnlyForked(uint32_t pid);
 // When it was forked, by SteadyClock and to within a tick.
 Nanos BirthOf(uint32_t pid);
 
+// The process that started the program which the one of that folder runs: itself, or the last that
+// it descends from by forks alone.
+struct Founder {
+  uint32_t pid = 0;  // As /proc numbers it.
+  Nanos uptime = 0;  // At its birth, rounded down to a tick.
+};
+Founder FounderOf(const std::filesystem::path& folder);
+
+// Who owns the files that it makes.
+uint32_t FileUserOf(const std::filesystem::path& folder);
+
 // The oldest of its threads but the first, or 0.
 uint32_t SecondThreadOf(uint32_t pid);
 

@@ -58,22 +58,24 @@ std::string WithCommonWords(std::string_view name) {
   });
 }
 
-std::string ThreadNames::NameOf(const thread_record& thread) {
+std::string ThreadNames::NameOf(const thread_record& thread, uint64_t program) {
   const std::string_view given(thread.name, strnlen(thread.name, sizeof(thread.name)));
-  std::string_view program(thread.program, strnlen(thread.program, sizeof(thread.program)));
+  std::string_view file(thread.program, strnlen(thread.program, sizeof(thread.program)));
   std::string name = WithoutData(given);
   // The kernel names its own threads, and a new program's first.
-  if (thread.of_kernel != 0 || program.substr(0, sizeof(thread.name) - 1) == given) return name;
+  if (thread.of_kernel != 0 || file.substr(0, sizeof(thread.name) - 1) == given) return name;
   if (of_programs_.size() >= kMostWordsOfPrograms) of_programs_.clear();
-  while (!program.empty()) {
-    for (std::string& word : WordsOf(TakeRun(program))) of_programs_.insert(std::move(word));
+  while (!file.empty()) {
+    for (std::string& word : WordsOf(TakeRun(file))) of_programs_.insert(std::move(word));
   }
   const bool cut = given.size() == sizeof(thread.name) - 1;
-  return Masked(
-      name, [&](const std::string& word, bool last) { return IsKnown(word, cut && last, thread); });
+  return Masked(name, [&](const std::string& word, bool last) {
+    return IsKnown(word, cut && last, thread, program);
+  });
 }
 
-bool ThreadNames::IsKnown(std::string word, bool goes_on, const thread_record& thread) {
+bool ThreadNames::IsKnown(std::string word, bool goes_on, const thread_record& thread,
+                          uint64_t program) {
   const auto next = of_programs_.lower_bound(word);
   if (next != of_programs_.end() && (goes_on ? next->starts_with(word) : *next == word))
     return true;
@@ -82,8 +84,7 @@ bool ThreadNames::IsKnown(std::string word, bool goes_on, const thread_record& t
     return false;
   if (goes_on) word += kGoesOn;
   const bool before_input = thread.traced != 0 && thread.named_after_input == 0;
-  return (before_input ? with_script_ : compiled_)
-      .Has(std::move(word), {thread.program_file, thread.pid});
+  return (before_input ? with_script_ : compiled_).Has(std::move(word), {program, thread.pid});
 }
 
 }  // namespace stitch

@@ -15,16 +15,17 @@ namespace stitch {
 std::string WithCommonWords(std::string_view name);
 
 // What may leave the host of a thread's name, however and whenever the thread took it: no data, and
-// only words of the shipped list, of programs' names and of programs' code.
+// only words of the shipped list, of programs' names and of its own program's code.
 class ThreadNames {
  public:
-  std::string NameOf(const thread_record& thread);
+  // `program` is as in CodeWords::Asker.
+  std::string NameOf(const thread_record& thread, uint64_t program = 0);
 
   // Whether a name may have become clearer since the last call.
   bool TakeNews() { return std::max(compiled_.TakeNews(), with_script_.TakeNews()); }
 
  private:
-  bool IsKnown(std::string word, bool goes_on, const thread_record& thread);
+  bool IsKnown(std::string word, bool goes_on, const thread_record& thread, uint64_t program);
 
   absl::btree_set<std::string> of_programs_;
   // A script often has users' names as settings, so it vouches for no name that a request may have

@@ -83,15 +83,18 @@ Id Notes::IdOfPublic(Table& table, std::string_view name) {
   return IdOf(table.known[hash], [&] { return Definition{hash, std::string(name)}; });
 }
 
+Routes::InCode Notes::CodeOf(Id thread) {
+  return [this, thread](std::string text) {
+    return code_.Has(std::move(text), catalog_.AskerOf(thread));
+  };
+}
+
 Id Notes::EndpointOf(const RequestHead& head, Framing framing, bool served, Id thread) {
   Table& table = served ? served_ : called_;
   const bool is_grpc =
       framing == Framing::kHttp2 && head.is_grpc.value_or(NamesPackagedService(head.target));
-  const auto in_code = [&](std::string text) {
-    const ThreadInfo* const asker = catalog_.FindThread(thread);
-    return asker != nullptr && code_.Has(std::move(text), {asker->process, asker->pid});
-  };
-  const std::string_view name = table.routes.Name(head.method, head.target, is_grpc, in_code);
+  const std::string_view name =
+      table.routes.Name(head.method, head.target, is_grpc, CodeOf(thread));
   const std::string_view pattern = table.routes.pattern(), outline = table.routes.outline();
   const bool named = name == pattern, common = table.routes.is_common();
   const uint64_t hash = HashBytes(pattern);
@@ -121,10 +124,7 @@ Id Notes::OperationOf(const Operation& operation) {
 }
 
 Id Notes::QueueOf(std::string_view queue, Id thread) {
-  const queues::QueueName name(queue, queues_.routes, [&](std::string text) {
-    const ThreadInfo* const asker = catalog_.FindThread(thread);
-    return asker != nullptr && code_.Has(std::move(text), {asker->process, asker->pid});
-  });
+  const queues::QueueName name(queue, queues_.routes, CodeOf(thread));
   const uint64_t hash = HashBytes(name.pattern);
   const uint64_t form = name.common ? hash : Mix(hash, name.may_leave);
   if (!queues_.HasRoomFor(form)) return IdOfPublic(queues_, "**");
@@ -150,7 +150,7 @@ Id Notes::LookupOf(std::span<const std::string> labels) {
 
 // The id is the same whether it is named or not, so that its history holds when the flag is set.
 Notes::Definition Notes::Define(const statements::Statement& statement) {
-  const uint64_t id = KeyedHash(secret_, statement.shape);
+  const uint64_t id = KeyedHash(secret_.empty() ? own_secret_ : secret_, statement.shape);
   book_.Add(id, statement.shape);
   return {id,
           name_statements_ ? Shortened(statement.shape, id) : WithStatementId(statement.verb, id)};

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/core/keyed_hash.h"
 #include "trace/collector/catalog.h"
 #include "trace/collector/code_words.h"
 #include "trace/collector/framing/framer.h"
@@ -72,6 +73,7 @@ class Notes {
   // `define` gives the Definition of a new one.
   Id IdOf(Known& known, const auto& define);
   Id IdOfPublic(Table& table, std::string_view name);
+  Routes::InCode CodeOf(Id thread);
   Definition Define(const statements::Statement& statement);
 
   Catalog& catalog_;
@@ -81,6 +83,7 @@ class Notes {
   bool name_clients_;
   statements::Book book_;
   std::string secret_;
+  std::string own_secret_ = NewSecret();  // Keys named statements until there is a secret.
   CodeWords code_{Script::kWhole};
   Table served_;
   Table called_;

@@ -107,7 +107,7 @@ std::string_view Routes::Name(std::string_view method, std::string_view target, 
     append("/");
     if (Place* const next =
             IsWord(part.word, part.grpc) ? Follow(*place, part, in_code) : nullptr) {
-      const Leave leave = LeaveOf(*place, *next, part);
+      const Leave leave = LeaveOf(*place, *next, part, in_code);
       outline_.Add(leave == Leave::kOfAllHosts ? part.word : "*");
       pattern_.Add(part.word);
       name_.Add(leave == Leave::kNone ? "*" : part.word);
@@ -206,11 +206,15 @@ Routes::Place* Routes::Follow(Place& place, const Part& part, const InCode& in_c
   return nullptr;
 }
 
-Routes::Leave Routes::LeaveOf(const Place& place, const Place& next, const Part& part) const {
-  const bool whole_route = next.route && part.last;
-  if (part.grpc || (next.listed && (whole_route || HasFewValues(place)))) return Leave::kOfAllHosts;
-  const bool of_code = whole_route || (next.literal && place.unlisted <= kFewWords) ||
-                       (next.route && HasFewValues(place));
+Routes::Leave Routes::LeaveOf(const Place& place, const Place& next, const Part& part,
+                              const InCode& in_code) const {
+  const bool few = HasFewValues(place);
+  if (part.grpc || (next.listed && few)) return Leave::kOfAllHosts;
+  // All programs share the places, but only this one's code vouches for its request.
+  const bool route = next.route && (part.last || few) && IsInCode(in_code, part.before, part.word);
+  if (route && next.listed) return Leave::kOfAllHosts;
+  const bool of_code =
+      route || (next.literal && place.unlisted <= kFewWords && IsInCode(in_code, "", part.word));
   return of_code || (any_word_ && next.established) ? Leave::kOfThisHost : Leave::kNone;
 }
 

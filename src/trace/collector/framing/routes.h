@@ -62,8 +62,8 @@ class Routes {
     bool listed = false;
     bool counted = false;      // It stays in patterns.
     bool established = false;  // It has come often, or among few outside a collection.
-    bool literal = false;      // The code has it after a slash.
-    bool route = false;        // The code has it after the word that is before it here.
+    bool literal = false;      // Some program's code has it after a slash.
+    bool route = false;        // Some program's has it after the word before it here.
   };
 
   struct Text {
@@ -93,7 +93,8 @@ class Routes {
   Place* Find(Place& place, const Part& part, const InCode& in_code);
   // Null if the word counts as variable.
   Place* Follow(Place& place, const Part& part, const InCode& in_code);
-  Leave LeaveOf(const Place& place, const Place& next, const Part& part) const;
+  Leave LeaveOf(const Place& place, const Place& next, const Part& part,
+                const InCode& in_code) const;
   void Age(Place& place);
   template <typename Test>
   void DropWords(Place& place, Test test);

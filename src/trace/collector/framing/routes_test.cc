@@ -28,6 +28,20 @@ TEST(Routes, RemovesWhatIsNoWord) {
   EXPECT_EQ(routes.Name("POST", "/shop.Orders/Get4111111111111111", true), "POST /shop.Orders/*");
 }
 
+TEST(Routes, AWordOfOneProgramsCodeIsNotLentToAnother) {
+  Routes routes;
+  const auto has = [](const std::string& text) {
+    return text == "/ottoline" || text == "users/admin";
+  };
+  const auto lacks = [](const std::string&) { return false; };
+  for (const char* user : {"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"})
+    routes.Name("GET", std::string("/users/qzx") + user, false, has);
+  EXPECT_EQ(routes.Name("GET", "/shops/ottoline", false, has), "GET /shops/ottoline");
+  EXPECT_EQ(routes.Name("GET", "/shops/ottoline", false, lacks), "GET /shops/*");
+  EXPECT_EQ(routes.Name("GET", "/users/admin", false, has), "GET /users/admin");
+  EXPECT_EQ(routes.Name("GET", "/users/admin", false, lacks), "GET /users/*");
+}
+
 std::string Letters(int number) {
   std::string word;
   for (; number > 0; number /= 26) word += static_cast<char>('a' + number % 26);

@@ -5,21 +5,24 @@
 #include <algorithm>
 #include <array>
 
+#include "base/core/number.h"
 #include "trace/collector/thread_names.h"
 #include "trace/event/names.h"
 #include "trace/event/plain_data.h"
 
 namespace stitch {
 
-StackFrame FrameOf(std::string_view function, CodeSource source) {
+StackFrame FrameOf(std::string_view function, CodeSource source, std::string_view file) {
   // More than in "X25519" or "Iso20022". Code can be given any file's name as it is made.
   constexpr int kLongNumber = 6;
   if (function.empty() || std::ranges::any_of(function, absl::ascii_iscntrl)) return UnreadFrame();
   if (source == CodeSource::kMadeAtRunTime) return {WithCommonWords(function), false, true};
   const bool has_data =
       function.find('@') != function.npos || WithoutNumbers(function, kLongNumber) != function;
-  return {has_data ? WithoutData(function) : std::string(function),
-          source == CodeSource::kApplication, true};
+  return {.name = has_data ? WithoutData(function) : std::string(function),
+          .own = source == CodeSource::kApplication,
+          .named = true,
+          .file = std::string(file.starts_with('<') && source == CodeSource::kLibrary ? "" : file)};
 }
 
 CodeSource SourceOfPython(std::string_view file) {
@@ -42,6 +45,18 @@ CodeSource SourceOfScript(std::string_view url) {
 
 std::string_view PathOfScript(std::string_view url) {
   return url.substr(0, url.find_first_of("?#"));
+}
+
+std::string FileOfScript(std::string_view url) {
+  constexpr std::string_view kScheme = "file://";
+  if (url.starts_with("node:")) return "";
+  if (!url.starts_with(kScheme)) return std::string(url);
+  std::string path(PathOfScript(url).substr(kScheme.size()));
+  for (size_t at = 0; (at = path.find('%', at)) != path.npos; ++at) {
+    if (uint8_t byte = 0; ParseNumber(path.substr(at + 1, 2), byte, 16))
+      path.replace(at, 3, 1, static_cast<char>(byte));
+  }
+  return path;
 }
 
 }  // namespace stitch

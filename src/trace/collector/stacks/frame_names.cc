@@ -138,8 +138,8 @@ CompiledName NameOfCompiled(std::string_view entry) {
   if (entry.starts_with("py::")) {
     entry.remove_prefix(4);
     const std::string_view name = entry.substr(0, entry.find(':'));
-    return {std::string(name),
-            SourceOfPython(entry.substr(std::min(name.size() + 1, entry.size())))};
+    const std::string_view file = entry.substr(std::min(name.size() + 1, entry.size()));
+    return {std::string(name), SourceOfPython(file), "", std::string(file)};
   }
   // The JVM: "void com.shop.Cart.add(int)". A hidden class has its address after its name.
   if (const size_t open = entry.find('('); entry.ends_with(')') && entry.find(':') == entry.npos) {
@@ -168,9 +168,12 @@ CompiledName NameOfCompiled(std::string_view entry) {
   const bool in_file = place != entry.npos && (!name.empty() || place == 0);
   const CodeSource source =
       in_file ? SourceOfScript(entry.substr(place + 1)) : CodeSource::kMadeAtRunTime;
-  if (!name.empty() || !in_file) return {std::string(name.empty() ? "eval" : name), source};
+  std::string_view url = in_file ? entry.substr(place + 1) : "";
+  url = url.substr(0, url.find_last_not_of(":0123456789") + 1);  // Its line and column follow.
+  if (!name.empty() || !in_file)
+    return {std::string(name.empty() ? "eval" : name), source, "", FileOfScript(url)};
   const std::string_view path = PathOfScript(entry.substr(1));
-  return {std::string(path.substr(path.rfind('/') + 1)), source};
+  return {std::string(path.substr(path.rfind('/') + 1)), source, "", FileOfScript(url)};
 }
 
 bool IsInterpreter(std::string_view name) {

@@ -28,6 +28,7 @@ struct CompiledName {
   std::string name;
   CodeSource source = CodeSource::kLibrary;
   std::string_view java_class{};  // Unless it is the JDK's own. `source` holds if a file has it.
+  std::string file{};             // As FrameOf takes it.
 };
 // From an entry in the symbol map that a JVM, Node.js or Python publishes.
 CompiledName NameOfCompiled(std::string_view entry);

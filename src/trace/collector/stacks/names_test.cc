@@ -38,7 +38,7 @@ TEST(FrameNames, ASymbolThatDoublesWithEachTypeIsLeftAsItIs) {
 
 TEST(FrameNames, PublishedMapsTellTheApplicationFromItsLibraries) {
   const auto read = [](std::string_view entry) {
-    const auto [name, source, java_class] = NameOfCompiled(entry);
+    const auto [name, source, java_class, file] = NameOfCompiled(entry);
     const StackFrame frame = FrameOf(name, source);
     return (frame.own ? "" : "~") + frame.name;
   };

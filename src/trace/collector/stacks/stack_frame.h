@@ -17,6 +17,11 @@ struct StackFrame {
   Reason reason = Reason::kNone;
   uint64_t code = 0;             // Where its file's code starts in the process. 0 in the kernel.
   bool callers_missing = false;  // The copy of the stack ends here.
+  // Where a runtime says that the function is written, for OwnCode to check: a source file's path,
+  // or a class such as "com.shop.Cart".
+  std::string file{};
+  std::string java_class{};
+  bool is_entry = false;  // The process was asked to run that file.
 };
 
 }  // namespace stitch

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "trace/collector/proc.h"
 #include "trace/collector/stacks/frame_names.h"
 
 namespace stitch {
@@ -12,16 +13,25 @@ constexpr size_t kMaxSteps = 2048;  // A recursion takes many, and adds no frame
 constexpr size_t kMostSpaceBytes = 12 << 20;
 constexpr size_t kMostBinaryBytes = 32 << 20;
 constexpr size_t kMostBinaries = 128;
+constexpr size_t kMostProcesses = 1 << 14;
 // A process's maps are read again when they are this old, or sooner if they lack an instruction.
 constexpr Nanos kOldMaps = 60 * kSecond;
 constexpr Nanos kSuspectMaps = 3 * kSecond;
-// A JVM opens archives as it needs them.
-constexpr Nanos kOldClasses = 10 * kSecond;
 // So that a program which is run again and again is not read each time.
 constexpr Nanos kLeastBinaryLife = kSecond;
 
 // Code that a runtime interprets has no symbol, and may well be the application's.
 StackFrame InterpretedFrame() { return {"[interpreted code]", true}; }
+
+// From an entry in its process's symbol map.
+StackFrame FrameOfCompiled(std::string_view entry) {
+  if (entry.empty()) return {"[compiled code with no symbol map]", true};
+  if (IsInterpreter(entry)) return InterpretedFrame();
+  const auto [name, source, java_class, file] = NameOfCompiled(entry);
+  StackFrame frame = FrameOf(name, source, file);
+  frame.java_class = java_class;
+  return frame;
+}
 
 void AddFrames(const CodeSite& site, std::string_view path, std::vector<StackFrame>& frames) {
   if (IsInterpreter(site.function)) return frames.push_back(InterpretedFrame());
@@ -96,21 +106,21 @@ Binary* Unwinder::BinaryOf(const AddressSpace& space, const AddressSpace::Code& 
   return &*found->second.value;
 }
 
-std::optional<StackFrame> Unwinder::FrameOfCompiled(const StackCopy& stack, std::string_view entry,
-                                                    Files files) {
-  if (entry.empty()) return StackFrame{"[compiled code with no symbol map]", true};
-  if (IsInterpreter(entry)) return InterpretedFrame();
-  const auto [name, source, java_class] = NameOfCompiled(entry);
-  if (java_class.empty()) return FrameOf(name, source);
-  auto found = classes_.find(stack.process);
-  if (found == classes_.end() ||
-      (SteadyClock() - found->second.made > kOldClasses && !found->second.value->Has(java_class))) {
-    if (files == Files::kKnownOnly) return std::nullopt;
-    Kept<ClassFiles> listed = {ClassFiles(JavaCodeOf(ProcFolder(stack.pid)))};
-    found = classes_.insert_or_assign(stack.process, std::move(listed)).first;
+bool Unwinder::Vet(const StackCopy& stack, std::span<StackFrame> frames, Files files) {
+  const auto claims = [](const StackFrame& frame) {
+    return !frame.file.empty() || !frame.java_class.empty();
+  };
+  if (std::ranges::none_of(frames, claims)) return true;
+  auto process = authorships_.find(stack.process);
+  if (process == authorships_.end()) {
+    if (files == Files::kKnownOnly) return false;
+    if (authorships_.size() == kMostProcesses) authorships_.clear();
+    process = authorships_.try_emplace(stack.process, ProcFolder(stack.pid)).first;
   }
-  found->second.used = ++uses_;
-  return FrameOf(name, found->second.value->Has(java_class) ? source : CodeSource::kMadeAtRunTime);
+  Kept<OwnCode>& code = codes_[process->second.family()];
+  if (!code.value) code.value.emplace(process->second);
+  code.used = ++uses_;
+  return code.value->Vet(frames, files == Files::kMayRead ? stack.pid : 0);
 }
 
 void Unwinder::OpenReader(const StackCopy& stack, const AddressSpace& space) {
@@ -127,7 +137,7 @@ void Unwinder::OpenReader(const StackCopy& stack, const AddressSpace& space) {
 
 void Unwinder::Trim() {
   TrimTo(spaces_, kMostSpaceBytes, SIZE_MAX);
-  TrimTo(classes_, kMostSpaceBytes, kMostBinaries);
+  TrimTo(codes_, kMostBinaryBytes, kMostBinaries);
   TrimTo(binaries_, kMostBinaryBytes, kMostBinaries);
 }
 
@@ -237,10 +247,8 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
         for (StackFrame& frame : std::span(frames).subspan(before)) frame.own &= is_native;
       } else if (!code->path.empty()) {
         frames.push_back({code->path});
-      } else if (auto frame = FrameOfCompiled(stack, space.CompiledAt(instruction), files)) {
-        frames.push_back(std::move(*frame));
       } else {
-        return std::nullopt;
+        frames.push_back(FrameOfCompiled(space.CompiledAt(instruction)));
       }
       for (StackFrame& frame : std::span(frames).subspan(before)) frame.code = code->start;
     } else if (!recursion) {
@@ -254,6 +262,7 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
     break;
   }
   if (reader != nullptr) FinishRuntimeFrames(*reader, stack, frames);
+  if (!Vet(stack, frames, files)) return std::nullopt;
   return frames;
 }
 

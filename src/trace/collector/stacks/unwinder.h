@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "trace/collector/class_files.h"
 #include "trace/collector/languages/readers.h"
 #include "trace/collector/stacks/address_space.h"
 #include "trace/collector/stacks/binary.h"
+#include "trace/collector/stacks/own_code.h"
 #include "trace/collector/stacks/registers.h"
 
 namespace stitch {
@@ -53,9 +53,8 @@ class Unwinder {
                                               Files files, bool& met_new_code);
   const AddressSpace* SpaceOf(Id process, uint32_t pid, Files files, Nanos oldest);
   Binary* BinaryOf(const AddressSpace& space, const AddressSpace::Code& code, Files files);
-  // From an entry in its process's symbol map.
-  std::optional<StackFrame> FrameOfCompiled(const StackCopy& stack, std::string_view entry,
-                                            Files files);
+  // See OwnCode::Vet.
+  bool Vet(const StackCopy& stack, std::span<StackFrame> frames, Files files);
   RuntimeReader* ReaderOf(Id process) {
     return readers_ != nullptr ? readers_->Of(process) : nullptr;
   }
@@ -65,7 +64,8 @@ class Unwinder {
   Readers* readers_ = nullptr;
   absl::node_hash_map<Id, Kept<AddressSpace>> spaces_;
   absl::node_hash_map<std::string, Kept<Binary>> binaries_;
-  absl::node_hash_map<Id, Kept<ClassFiles>> classes_;
+  absl::node_hash_map<Id, Authorship> authorships_;
+  absl::node_hash_map<uint64_t, Kept<OwnCode>> codes_;  // By Authorship::family.
   uint64_t uses_ = 0;
 };
 

@@ -88,6 +88,8 @@ std::optional<StackFrame> JavaFrame(std::string type, std::string_view method, b
     source = CodeSource::kLibrary;
   }
   StackFrame frame = FrameOf(fmt::format("{}.{}", type.substr(0, address), method), source);
+  // A compiler in memory gives its classes a source's name too.
+  if (source == CodeSource::kApplication) frame.java_class = std::move(type);
   if (frame.name == "java.lang.Runtime.gc") frame.reason = Reason::kGarbageCollection;
   return frame;
 }

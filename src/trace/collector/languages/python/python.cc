@@ -128,7 +128,7 @@ class PythonReader : public RuntimeReader {
     // A lambda or a comprehension counts as the function that it is written in.
     name.resize(std::min(name.find(".<locals>.<"), name.size()));
     if (name == "<module>" && file.ends_with(".py")) name = file.substr(file.rfind('/') + 1);
-    return FrameOf(name, SourceOfPython(file));
+    return FrameOf(name, SourceOfPython(file), file);
   }
 
   ProcessMemory memory_;

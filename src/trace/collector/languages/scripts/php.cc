@@ -43,6 +43,11 @@ CodeSource SourceOf(std::string_view file) {
              : CodeSource::kApplication;
 }
 
+std::string_view PathOf(std::string_view file) {
+  constexpr std::string_view kArchive = "phar://";
+  return file.substr(file.starts_with(kArchive) ? kArchive.size() : 0);
+}
+
 class PhpReader : public ScriptReader {
  public:
   PhpReader(const Running& process, script_plan plan) : ScriptReader(process, plan, "execute_ex") {}
@@ -59,7 +64,7 @@ class PhpReader : public ScriptReader {
       const std::string file = Text(address - PHP_IS_FILE);
       const CodeSource source = SourceOf(file);
       if (source == CodeSource::kMadeAtRunTime) return {"[eval]"};
-      return FrameOf(file.substr(file.rfind('/') + 1), source);
+      return FrameOf(file.substr(file.rfind('/') + 1), source, PathOf(file));
     }
     std::string name = Text(memory_.Word(address + PHP_FUNCTION_NAME));
     if (const uint64_t type = memory_.Word(address + PHP_FUNCTION_CLASS);
@@ -70,8 +75,8 @@ class PhpReader : public ScriptReader {
       name = qualified.substr(qualified.rfind('\\') + 1) + "::" + name;
     }
     if (memory_.Read<uint8_t>(address) == PHP_BUILT_IN) return FrameOf(name, CodeSource::kLibrary);
-    return FrameOf(name.substr(name.rfind('\\') + 1),
-                   SourceOf(Text(memory_.Word(address + plan_.php_file))));
+    const std::string file = Text(memory_.Word(address + plan_.php_file));
+    return FrameOf(name.substr(name.rfind('\\') + 1), SourceOf(file), PathOf(file));
   }
 };
 

@@ -62,10 +62,10 @@ class RubyReader : public ScriptReader {
     const std::string path = FileOf(memory_.Word(body + RUBY_BODY_FILE));
     const CodeSource source = SourceOf(path);
     if (method.size() > 1 && method.find('/') != method.npos) return UnreadFrame();
-    if (method.empty() || !path.starts_with('/')) return FrameOf(method, source);
+    if (method.empty() || !path.starts_with('/')) return FrameOf(method, source, path);
     const std::string file = path.substr(path.rfind('/') + 1);
     const bool outside = method.starts_with('<') && method.size() > 3;  // Such as <main>.
-    return FrameOf(outside ? file : fmt::format("{} ({})", method, file), source);
+    return FrameOf(outside ? file : fmt::format("{} ({})", method, file), source, path);
   }
 
   Version version_;

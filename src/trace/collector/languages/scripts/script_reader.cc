@@ -19,6 +19,9 @@ void ScriptReader::Finish(const StackCopy& stack, std::vector<StackFrame>& frame
       known = names_.emplace(place, Name(address)).first;
     frames.push_back(known == names_.end() ? UnreadFrame() : known->second);
   }
+  // PHP runs a script for each request, and that may have been deployed since it started.
+  if (plan_.php_top != 0 && trail.size() < TRAIL_FRAMES && (trail.back() & PHP_IS_FILE) != 0)
+    frames.back().is_entry = true;
 }
 
 std::vector<uint64_t> ScriptReader::TrailOfSleeper(uint64_t thread) const {

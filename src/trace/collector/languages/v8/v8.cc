@@ -70,12 +70,12 @@ class V8Reader : public RuntimeReader {
     if (source == CodeSource::kMadeAtRunTime) return FrameOf(anonymous ? "eval" : name, source);
     const std::string_view path = PathOfScript(*url);
     if (anonymous) name = path.substr(path.rfind('/') + 1);
-    if (source == CodeSource::kLibrary) return FrameOf(name, source);
+    if (source == CodeSource::kLibrary) return FrameOf(name, source, FileOfScript(*url));
     if (const int64_t line = anonymous ? heap_.LineOf(function) : 0)
       name += fmt::format(":{}", line);
     if (const std::string around = anonymous ? heap_.NameAround(function) : ""; !around.empty())
       name = fmt::format("{} ({})", around, name);
-    return FrameOf(name, CodeSource::kApplication);
+    return FrameOf(name, source, FileOfScript(*url));
   }
 
   V8Heap heap_;
