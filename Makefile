@@ -1,6 +1,6 @@
 # The front door to the build. CMake and Ninja do the work.
 JOBS ?= $(shell nproc)
-LAST_RELEASE = 1cf31ec2
+LAST_RELEASE = 661f9185
 CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 PYTEST = /usr/bin/python3 -m pytest -rsfE --dist loadgroup
@@ -124,6 +124,7 @@ live-deps: all test-deps test-tools last-release
 	tools/build-release 1a6a978
 	tools/build-release 981d946c
 	tools/build-release d043e59c
+	tools/build-release 1cf31ec2
 
 # Mended bugs, and the tests that judge a live run's timing. They need a machine with nothing else to do.
 live: live-deps
@@ -132,6 +133,7 @@ live: live-deps
 		--ignore tests/kubelet --ignore tests/live/test_mended_scripts.py --ignore tests/live/test_drills.py
 	FROM=981d946c $(PYTEST) tests/test_upgrade.py
 	FROM=d043e59c $(PYTEST) tests/test_upgrade.py
+	FROM=1cf31ec2 $(PYTEST) tests/test_upgrade.py
 
 # Faults on a busy cluster, judged by the age of answers. They too need a quiet machine.
 drills: all

@@ -20,7 +20,7 @@ from lab.rig.programs import STITCH, output
 from lab.rig.waiting import wait_until
 from tests.test_stored_formats import ARCHIVES, assert_holds
 
-RELEASE = os.environ.get("FROM", "1cf31ec2")  # 0.5.0.
+RELEASE = os.environ.get("FROM", "661f9185")  # 0.6.0.
 # One tier on one host. With a second port it calls that for each request.
 SERVER = """
 import socket, sys

@@ -45,8 +45,8 @@ def test_an_upgrade_changes_no_request(tmp_path):
     strict = """import runpy, lab.witness.upgrade
 lab.witness.upgrade.RELEARNING = 0
 runpy.run_module("lab.witness", run_name="__main__")"""
-    subprocess.run([ROOT / "tools/build-release", "1cf31ec2", "stitch-lab"], check=True)
-    flags = "--rounds=upgrade", f"--released={ROOT}/build/releases/1cf31ec2", f"--keep={tmp_path}"
+    subprocess.run([ROOT / "tools/build-release", "661f9185", "stitch-lab"], check=True)
+    flags = "--rounds=upgrade", f"--released={ROOT}/build/releases/661f9185", f"--keep={tmp_path}"
     subprocess.run([sys.executable, "-c", strict, "--seconds=60", *flags], cwd=ROOT)
     found = violations(read(tmp_path / "upgrade/history.jsonl"))
     assert found.keys() <= {"equals_a_clean_run", "deep_audit_agrees"}

@@ -6,7 +6,7 @@ import pytest
 
 from lab.rig.programs import ROOT, output
 
-LAST_RELEASE = "1cf31ec2"
+LAST_RELEASE = "661f9185"
 
 
 @pytest.fixture(scope="session")

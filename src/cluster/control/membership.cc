@@ -217,7 +217,7 @@ bool Membership::Register(bool on_copy, pb::ControlState& state) {
     return false;
   }
   if (GiveUpSharedName(state)) return false;
-  static_assert(std::string_view(STITCH_VERSION) == "0.6.0" && kClusterFormat == 6,
+  static_assert(std::string_view(STITCH_VERSION) == "0.7.0" && kClusterFormat == 7,
                 "a new release needs a new format");
   if (state.format() < options_.format) NoteEarlierSuccessors(state);
   state.set_format(options_.format);  // It stops every stitcher of an earlier release.

@@ -11,7 +11,7 @@ namespace stitch {
 
 // Of all that stitchers read of each other's, and of the rules that they slice and join by. Each
 // release has its own: see docs/formats/replication.md.
-inline constexpr uint32_t kClusterFormat = 6;
+inline constexpr uint32_t kClusterFormat = 7;
 
 inline constexpr Nanos kNoLimit = INT64_MAX;
 
