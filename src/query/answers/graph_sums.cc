@@ -36,8 +36,8 @@ std::optional<Summary> SumGraphs(Results& results, WindowRange range, const Exte
   const auto count = [&](const EntryLatencies& heads) {
     return OutcomesOf(heads, traffic).histogram.Count();
   };
-  // What an earlier release stored reads as it did then.
-  if (range.begin < extent.upgraded_at || LacksGraphs(range, extent) ||
+  // What releases before 0.6.0 stored reads as it did then.
+  if (range.begin < extent.graph_sums_from || LacksGraphs(range, extent) ||
       count(HeadsOf(results, stored, EndpointOf(traffic))) > kMostRequests)
     return std::nullopt;
   Summary sum;

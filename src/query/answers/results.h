@@ -77,9 +77,10 @@ struct Extent {
   bool draining = false;    // Some events are not settled yet, even if every stream has ended.
   bool deserted = false;    // Collectors were sending, and all have ended or been given up.
   AbsencesIn absences = [](WindowRange) { return std::vector<Absence>(); };
-  Window upgraded_at = 0;   // Earlier windows may have been sliced by another release.
-  Window bounded_from = 0;  // In earlier windows, a percentile may pass the slowest request.
-  WindowRange thinned;      // These have coarser sums, and of their slow graphs only examples.
+  Window upgraded_at = 0;      // Earlier windows may have been sliced by another release.
+  Window bounded_from = 0;     // In earlier windows, a percentile may pass the slowest request.
+  Window graph_sums_from = 0;  // Earlier windows are never summed from their graphs.
+  WindowRange thinned;         // These have coarser sums, and of their slow graphs only examples.
   // The windows from `final_before` up to this one are stored, and wait for those hosts.
   Window awaiting_before = 0;
   std::vector<HostFrom> awaited;

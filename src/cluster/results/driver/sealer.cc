@@ -127,6 +127,7 @@ void Sealer::Offer(wire::Catalog catalog, Window read_before) {
   catalog.set_version(catalog.version() + 1);
   catalog.set_release(state.format());
   if (!catalog.has_bounded_from()) catalog.set_bounded_from(catalog.seam().own_from());
+  if (!catalog.has_graph_sums_from()) catalog.set_graph_sums_from(catalog.seam().own_from());
   proposal_ = std::make_shared<Proposal>();
   proposal_->seal.set_number(catalog.version());
   proposal_->seal.set_sealed_before(EndOf(catalog));

@@ -70,6 +70,8 @@ Extent ExtentOf(const Gatherer& gatherer) {
   extent.graphs_from = std::max(extent.windows.begin, sealed.floors().graphs());
   extent.upgraded_at = UpgradedAt(sealed);
   extent.bounded_from = sealed.has_bounded_from() ? sealed.bounded_from() : extent.stored_before();
+  extent.graph_sums_from =
+      sealed.has_graph_sums_from() ? sealed.graph_sums_from() : extent.upgraded_at;
   extent.thinned = FromWire(sealed.thinned());
   extent.absences = FinalAbsences(sealed, gatherer.home().late());
   return extent;

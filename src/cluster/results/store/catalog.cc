@@ -21,6 +21,7 @@ constexpr uint32_t kFormat = 6;
 constexpr uint32_t kFirstFormatWithHostPages = 6;
 // The state's format in 0.3.0, which knew of only one upgrade.
 constexpr uint32_t kFirstBoundedRelease = 3;
+constexpr uint32_t kFirstGraphSumsRelease = 6;  // That of 0.6.0.
 // More than there are windows in four weeks. At about 11 bytes each, they fill a reply of etcd.
 constexpr int kMaxEras = 5'000'000;
 // An era itself decides whether it begins a page, so the pages stay when earlier eras expire.
@@ -143,6 +144,8 @@ wire::Catalog ParseCatalog(std::string_view payload) {
   if (catalog.format() < kFirstFormatWithHostPages) MoveHostsToPages(payload, catalog);
   if (catalog.release() == kFirstBoundedRelease && !catalog.has_bounded_from())
     catalog.set_bounded_from(catalog.seam().own_from());
+  if (catalog.release() == kFirstGraphSumsRelease && !catalog.has_graph_sums_from())
+    catalog.set_graph_sums_from(catalog.seam().own_from());
   return catalog;
 }
 
