@@ -10,6 +10,7 @@ from lab.rig.relay import Address
 
 _GREETING = b"stitch\n\x01"
 _CALL, _REPLY = 0, 1
+_VARINT, _FIXED64 = 0, 1
 UNAVAILABLE, OK = 0, 1
 
 
@@ -51,10 +52,14 @@ def _decode(frame: io.BytesIO) -> Page:
         _read_varint(frame)
     status, texts = UNAVAILABLE, {}
     while tag := head.read(1):
-        if tag == b"\x08":
-            status = _read_varint(head)
+        number, wire_type = divmod(tag[0], 8)
+        if wire_type == _VARINT:
+            value = _read_varint(head)
+            status = value if number == 1 else status
+        elif wire_type == _FIXED64:
+            head.read(8)
         else:
-            texts[tag[0] >> 3] = _read_string(head)
+            texts[number] = _read_string(head)
     return Page(status, texts.get(2, b""), texts.get(3, b""), frame.read())
 
 
