@@ -55,3 +55,15 @@ def test_the_examples_print_what_the_manual_shows(tmp_path):
 def test_every_page_that_the_code_names_exists():
     mentions = git("grep", "-oIE", r"docs/[a-z/-]+\.md", "--", ":!*.md")
     assert [each for each in mentions if not (ROOT / each.partition(":")[2]).exists()] == []
+
+
+def test_every_key_in_etcd_has_a_fate():
+    """A key that a rebuild neither puts back nor can do without loses data."""
+    table = (ROOT / "docs/formats/replication.md").read_text().partition("| Key, under")[2]
+    rows = [row.split(" | ") for row in table.partition("\n\n")[0].splitlines()[2:]]
+    assert all(len(row) == 3 for row in rows)
+    listed = [row[0].strip("| `") for row in rows]
+    used = set(git("grep", "-ohE", '"stitch/[a-z/]+', "--", "src", ":!*_test.cc"))
+    keys = {key.removeprefix('"stitch/') for key in used} - {"spool"}  # That is a folder.
+    assert len(keys) > 10
+    assert [key for key in keys if not any(one.startswith(key) for one in listed)] == []

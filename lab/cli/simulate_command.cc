@@ -11,6 +11,7 @@ struct Flags {
   size_t count = 1;
   bool lasting = false;
   bool late = false;
+  bool amnesia = false;
   int threads = static_cast<int>(std::thread::hardware_concurrency());
 };
 
@@ -19,6 +20,7 @@ int Run(const Flags& flags) {
     const uint64_t seed = flags.seed + index;
     Verdict verdict = flags.late      ? RunTrial(DrawLateOptions(seed), LateStartsAndReturns)
                       : flags.lasting ? RunTrial(DrawLastingOptions(seed), LastingTroubles)
+                      : flags.amnesia ? RunTrial(DrawOptions(seed), RandomFaultsWithAmnesia)
                                       : RunTrial(DrawOptions(seed), RandomFaults);
     if (flags.count == 1) fmt::print(stderr, "{}", verdict.log);
     if (!verdict.violation.empty()) fmt::print("seed {}: {}\n", verdict.seed, verdict.violation);
@@ -36,6 +38,7 @@ Command::Run Declare(CLI::App& command) {
       ->check(CLI::Range(1, 10'000'000));
   command.add_flag("--lasting", flags->lasting, "Leave late hosts and poor disks after the faults");
   command.add_flag("--late", flags->late, "Let hosts start late, fall silent and return");
+  command.add_flag("--amnesia", flags->amnesia, "Let etcd lose writes or its disks too");
   command.add_option("--threads", flags->threads, "Seeds at once")->check(CLI::Range(1, 1024));
   return [flags] { return Run(*flags); };
 }

@@ -4,9 +4,13 @@
 
 #include "analysis/skeleton/local_join.h"
 #include "analysis/slice/slicer.h"
+#include "base/core/compress.h"
+#include "base/core/error.h"
+#include "cluster/control/control.h"
 #include "cluster/control/departures.h"
 #include "cluster/control/gaps.h"
 #include "cluster/control/life.h"
+#include "cluster/control/seal_pages.h"
 #include "cluster/results/driver/roster_gaps.h"
 #include "cluster/results/store/catalog.h"
 
@@ -15,11 +19,92 @@ namespace {
 
 StreamId StreamOf(const std::vector<QueuedBatch>& batches) { return batches[0].header.stream; }
 
+std::string ValueOf(const std::string& key, const MetaTable& store) {
+  return store.entries.contains(key) ? store.entries.at(key).value : "";
+}
+
+pb::Seal SealIn(const std::string& value) {
+  pb::Seal seal;
+  seal.ParseFromString(value);
+  return seal;
+}
+
+pb::ControlState HeadIn(const MetaTable& store, uint64_t version) {
+  std::string bytes;
+  pb::StateChange change;
+  if (version != 0) Decompress(ValueOf(StateLog::ChangeKey(version), store), SIZE_MAX, bytes);
+  change.ParseFromString(bytes);
+  return change.head();
+}
+
+// What a rebuild leaves as it was.
+std::string OutlineOf(pb::ControlState head) {
+  head.set_version(0);
+  head.set_epoch(head.epoch() % (1 << 16));
+  head.set_roster_revision(head.roster_revision() % (1 << 16));
+  head.clear_departures();
+  head.clear_rebuilt_from();
+  return head.SerializeAsString();
+}
+
+bool Writes(const StateLog::Writes& writes, std::string_view key) {
+  return std::ranges::count(writes, key, &MetaStore::Transaction::Write::key) > 0;
+}
+
 }  // namespace
 
-void Chronicle::Note(const MetaStore::Transaction& applied) {
+void Chronicle::Note(const MetaStore::Transaction& applied, const MetaTable& store) {
+  const uint64_t version = std::strtoull(ValueOf(kStampKey, store).c_str(), nullptr, 10);
+  if (version == 0 || (!Writes(applied.writes, kStampKey) && !Writes(applied.writes, kSealKey)))
+    return;
+  Step step{
+      .writes = applied.writes, .head = HeadIn(store, version), .seal = ValueOf(kSealKey, store)};
+  if (Writes(applied.writes, kGenerationKey))
+    step.rebuilt = MetaTable(store).Apply({.reads = {std::string(kControlPrefix)}}).entries;
+  step.parent = ParentOf(step, store);
+  // Members that go on from an older store can write one seal, and show none.
+  const bool counts = step.parent == latest_ || !step.rebuilt.empty() ||
+                      (Writes(step.writes, kSealKey) &&
+                       SealIn(step.seal).turn() >= SealIn(steps_[latest_].seal).turn());
+  steps_.push_back(std::move(step));
+  if (counts) GoTo(steps_.size() - 1);
+}
+
+size_t Chronicle::ParentOf(const Step& next, const MetaTable& store) const {
+  const bool rebuilt = !next.rebuilt.empty();
+  const uint64_t version =
+      rebuilt ? next.head.rebuilt_from() : next.head.version() - Writes(next.writes, kStampKey);
+  const std::string outline = OutlineOf(rebuilt ? next.head : HeadIn(store, version));
+  const bool seals = !rebuilt && Writes(next.writes, kSealKey);
+  const auto is_parent = [&](const Step& step) {
+    return step.head.version() == version && OutlineOf(step.head) == outline &&
+           (seals ? SealIn(step.seal).turn() + 1 == SealIn(next.seal).turn()
+                  : SealIn(step.seal).nonce() == SealIn(next.seal).nonce());
+  };
+  if (is_parent(steps_[latest_])) return latest_;
+  const auto parent = std::ranges::find_if(steps_.rbegin(), steps_.rend(), is_parent);
+  STITCH_CHECK(parent != steps_.rend());
+  return steps_.rend() - parent - 1;
+}
+
+void Chronicle::GoTo(size_t step) {
+  std::vector<size_t> way;
+  for (size_t at = step; at != latest_ && at != 0; at = steps_[at].parent) way.push_back(at);
+  if (steps_[way.back()].parent != latest_) {
+    log_ = {};
+    tenures_.clear();
+    gaps_.clear();
+    given_up_.clear();
+    drained_at_.clear();
+  }
+  for (const size_t at : std::views::reverse(way)) Take(steps_[at]);
+  latest_ = step;
+}
+
+void Chronicle::Take(const Step& step) {
+  if (!step.rebuilt.empty()) return void(log_.Catch(step.rebuilt, step.head.version(), true));
   const uint64_t next = log_.state().version() + 1;
-  for (const auto& [key, value] : applied.writes) {
+  for (const auto& [key, value] : step.writes) {
     if (key == StateLog::ChangeKey(next)) {
       log_.Catch({{key, *value}}, next, next == 1);
       for (const pb::Tenure& tenure : log_.state().roster()) {
@@ -30,7 +115,7 @@ void Chronicle::Note(const MetaStore::Transaction& applied) {
       }
       // One may end and leave in the same version.
       for (const pb::Tenure& left : log_.just_left()) {
-        const auto write = std::ranges::find(applied.writes, StoreDeparture(left).key,
+        const auto write = std::ranges::find(step.writes, StoreDeparture(left).key,
                                              &MetaStore::Transaction::Write::key);
         pb::Departure departure;
         departure.ParseFromString(write->value.value());

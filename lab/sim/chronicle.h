@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "base/runtime/meta_table.h"
 #include "cluster/control/state_log.h"
 #include "lab/sim/workload.h"
 
@@ -14,7 +15,8 @@ namespace stitch::trials {
 
 class Chronicle {
  public:
-  void Note(const MetaStore::Transaction& applied);
+  // `store` is as that transaction has left it.
+  void Note(const MetaStore::Transaction& applied, const MetaTable& store);
 
   // Null if the stream has never been on the roster.
   const pb::Tenure* LatestOf(StreamId stream) const;
@@ -35,6 +37,22 @@ class Chronicle {
   std::map<Window, PieceHead> Reference(const Workload& workload) const;
 
  private:
+  // A write of the state or the seal. These form a tree, since the store may go back.
+  struct Step {
+    size_t parent = 0;
+    StateLog::Writes writes;
+    std::vector<MetaStore::Entry> rebuilt;  // All keys of the state, after a rebuild.
+    pb::ControlState head;                  // The state after it, less its tenures.
+    std::string seal;
+  };
+
+  // The step that left the store as `next` has found it, or that it was rebuilt from.
+  size_t ParentOf(const Step& next, const MetaTable& store) const;
+  void GoTo(size_t step);
+  void Take(const Step& step);
+
+  std::vector<Step> steps_{1};  // The first stands for an empty store.
+  size_t latest_ = 0;           // All below is of the way there.
   StateLog log_;
   std::map<TenureId, pb::Tenure> tenures_;
   std::map<TenureId, std::map<uint64_t, pb::Gap>> gaps_;  // By the revisions that opened them.

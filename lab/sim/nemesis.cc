@@ -15,7 +15,7 @@ constexpr int kMostDrains = 3;
 
 }  // namespace
 
-Nemesis::Nemesis(Rig& rig, Nanos duration)
+Nemesis::Nemesis(Rig& rig, Nanos duration, bool amnesia)
     : rig_(rig),
       world_(rig.world),
       end_(world_.now() + duration),
@@ -43,6 +43,15 @@ Nemesis::Nemesis(Rig& rig, Nanos duration)
   if (world_.Chance(0.25)) faults_.push_back(&Nemesis::StrikeInMidStep);
   for (const Fault fault : {&Nemesis::CutZonesPower, &Nemesis::WipeZone}) {
     if (rig.options().zones > 0 && world_.Chance(0.5)) faults_.push_back(fault);
+  }
+  if (amnesia) {
+    // A folder that is damaged may have lost its history too.
+    std::erase(faults_, &Nemesis::FlipBit);
+    faults_.push_back(&Nemesis::RollBackEtcd);
+    for (const Fault fault : {&Nemesis::WipeEtcdWithAMember, &Nemesis::MoveAndRollBackEtcd}) {
+      if (world_.Chance(0.5)) faults_.push_back(fault);
+    }
+    if (world_.Chance(0.5)) LoseLastReplies(rig.hosts[world_.Random() % rig.hosts.size()]);
   }
   Strike();
 }
@@ -83,6 +92,11 @@ void Nemesis::WhenWhole(const Task& destroy) {
 }
 
 Rig::Server& Nemesis::Victim() { return rig_.servers[world_.Random() % rig_.servers.size()]; }
+
+void Nemesis::Empty(Rig::Server& server) {
+  server.machine.ReplaceDisk(sim::FakeDisk(world_));
+  emptied_.insert(&server);
+}
 
 size_t Nemesis::Staying() const {
   return std::ranges::count(rig_.servers, false, &Rig::Server::draining);
@@ -245,7 +259,7 @@ void Nemesis::WipeZone() {
     Log("wipes {}", zone);
     for (Rig::Server& server : rig_.servers) {
       if (server.zone != zone) continue;
-      server.machine.ReplaceDisk(sim::FakeDisk(world_));
+      Empty(server);
       RestartLater(server);
     }
   });
@@ -361,7 +375,7 @@ void Nemesis::Wipe() {
     Rig::Server& victim = Victim();
     if (victim.draining) return;
     Log("wipes {}", victim.machine.address());
-    victim.machine.ReplaceDisk(sim::FakeDisk(world_));
+    Empty(victim);
     RestartLater(victim);
   });
 }
@@ -470,6 +484,78 @@ void Nemesis::UsurpAddress() {
   UndoLater([this, &victim] {
     Log("gives {} its address back", victim.machine.address());
     rig_.Start(victim);
+  });
+}
+
+void Nemesis::SetEtcdBack(const Task& then) {
+  const bool wiped = world_.Chance(0.4);
+  ++active_;
+  const Nanos age = wiped ? 0 : world_.Between(0, world_.Chance(0.5) ? kSecond / 2 : 8 * kSecond);
+  world_.After(age, [=, this, old = wiped ? MetaTable() : world_.etcd] {
+    world_.running = "nemesis";
+    wiped ? Log("wipes etcd") : Log("rolls etcd back by {} ms", age / kMillisecond);
+    world_.etcd = old;
+    then();
+    --active_;
+    calm_since_ = world_.now();
+  });
+}
+
+void Nemesis::RollBackEtcd() {
+  SetEtcdBack([] {});
+}
+
+void Nemesis::WipeEtcdWithAMember() {
+  WhenWhole([this] {
+    Rig::Server& victim = Victim();
+    if (drains_ > 0) return;
+    const bool others_stop = world_.Chance(0.5);
+    Log("wipes etcd and {}{}", victim.machine.address(), others_stop ? ", and kills all" : "");
+    world_.etcd = {};
+    Empty(victim);
+    victim.machine.Restart();
+    for (Rig::Server& server : rig_.servers) {
+      if (others_stop && &server != &victim) server.machine.CutPower();
+      UndoLater([this, &server] { RestartLater(server); });
+    }
+  });
+}
+
+// The names by which the hosts know the stitchers lead to the new addresses.
+void Nemesis::MoveAndRollBackEtcd() {
+  SetEtcdBack([this] {
+    for (Rig::Server& server : rig_.servers) {
+      // Only its address shows which disk an empty one replaces.
+      if (server.draining || server.usurped || emptied_.contains(&server) || world_.Chance(0.3))
+        continue;
+      const std::string old = server.machine.address(), moved = old + "'";
+      Log("moves {}", old);
+      world_.Move(server.machine, moved);
+      for (auto& [link, to] : world_.misled) to = to == old ? moved : to;
+      for (const Rig::Host& host : rig_.hosts) world_.misled[{host.name(), old}] = moved;
+      rig_.Start(server);
+    }
+  });
+}
+
+// Its stream closes, and it still has the last batches when etcd has forgotten that.
+void Nemesis::LoseLastReplies(Rig::Host& host) {
+  if (world_.now() >= end_) return;
+  if (host.offered < host.batches.size())
+    return world_.After(kMillisecond, [this, &host] { LoseLastReplies(host); });
+  world_.running = "nemesis";
+  Log("drops the replies to {}", host.name());
+  std::vector<std::pair<std::string, std::string>> links;
+  links.reserve(rig_.servers.size());
+  for (const Rig::Server& server : rig_.servers)
+    links.emplace_back(server.machine.address(), host.name());
+  world_.blocked.insert(links.begin(), links.end());
+  ++active_;
+  world_.After(4 * kSecond, [this, links] {
+    SetEtcdBack([this, links] {
+      for (const auto& link : links) world_.blocked.erase(link);
+    });
+    --active_;
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "lab/sim/rig.h"
 
@@ -11,7 +12,8 @@ namespace stitch::trials {
 class Nemesis {
  public:
   // Starts at once. Each seed uses only some kinds of fault, so that rare ones get room to bite.
-  Nemesis(Rig& rig, Nanos duration);
+  // With `amnesia`, etcd also loses writes or its disks, alone or beside other faults.
+  Nemesis(Rig& rig, Nanos duration, bool amnesia = false);
 
   // Every fault has been undone.
   bool healed() const { return rig_.world.now() >= end_ && active_ == 0; }
@@ -25,6 +27,7 @@ class Nemesis {
   void RestartLater(Rig::Server& server);
   void WhenWhole(const Task& destroy);
   Rig::Server& Victim();
+  void Empty(Rig::Server& server);
   size_t Staying() const;
   // Whether another of the stitchers that the hosts were told of stays.
   bool HostsKnowAnother(const Rig::Server& server) const;
@@ -61,6 +64,12 @@ class Nemesis {
   void SkewClock();
   void WatchTime();
   void UsurpAddress();
+  // Sets etcd back to a moment of the last seconds, or empties it, and then calls `then`.
+  void SetEtcdBack(const Task& then);
+  void RollBackEtcd();
+  void WipeEtcdWithAMember();
+  void MoveAndRollBackEtcd();
+  void LoseLastReplies(Rig::Host& host);
 
   Rig& rig_;
   sim::World& world_;
@@ -74,6 +83,7 @@ class Nemesis {
   int drains_ = 0;
   bool skewed_ = false;
   int clones_ = 0;
+  std::set<const Rig::Server*> emptied_;
 };
 
 }  // namespace stitch::trials

@@ -293,7 +293,12 @@ TEST(Origins, HostsThatAreGivenUpAddNoRequest) {
           most[window] = std::max(most[window], count);
       }
       for (Rig::Server& server : rig.servers) server.machine.Restart();
-      rig.world.RunFor(40 * kSecond);
+      rig.world.RunFor(20 * kSecond);
+      // The silence limit does not run for those that were the last to send.
+      for (const Rig::Host& host : rig.hosts) {
+        if (host.offered < host.batches.size()) rig.Retire(host);
+      }
+      rig.world.RunFor(20 * kSecond);
       for (const WindowInfo& info : rig.Reader(rig.servers[0]).Windows(kAllTime)) {
         Require(info.final && most[info.window] <= RequestsIn({info}),
                 "window {} showed {} requests, and has {}", info.window, most[info.window],

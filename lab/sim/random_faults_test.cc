@@ -30,6 +30,12 @@ TEST(RandomFaults, BreakNoPromise) {
                        [](size_t i) { return RunTrial(DrawOptions(i + 1), RandomFaults); }));
 }
 
+TEST(RandomFaults, BreakNoPromiseThoughEtcdLosesWritesOrItsDisks) {
+  ExpectNone(RunTrials(kSeeds / 3, kThreads, [](size_t i) {
+    return RunTrial(DrawOptions(i + 1), RandomFaultsWithAmnesia);
+  }));
+}
+
 TEST(RandomFaults, TroublesThatLastDoNotStopTheSeal) {
   ExpectNone(RunTrials(kSeeds / 15, kThreads, [](size_t i) {
     return RunTrial(DrawLastingOptions(i + 1), LastingTroubles);

@@ -45,7 +45,7 @@ Rig::Rig(const Options& options)
     log_ += fmt::format("{:8.3f} {}: {}\n", static_cast<double>(world.now()) / kSecond,
                         world.running, line);
   });
-  world.on_applied = std::bind_front(&Chronicle::Note, &chronicle);
+  world.on_applied = [this](const auto& applied) { chronicle.Note(applied, world.etcd); };
   client_.Start();
   for (int i = 0; i < options.nodes; ++i) AddServer();
   // A lone first node would acknowledge with one copy.

@@ -79,6 +79,13 @@ void RandomFaultsThatSlowNobody(Rig& rig, Checker& checker) {
   checker.Conclude();
 }
 
+void RandomFaultsWithAmnesia(Rig& rig, Checker& checker) {
+  checker.overload = HasTightDisks(rig);
+  Nemesis nemesis(rig, rig.options().duration + 8 * kSecond, true);
+  Outlast(nemesis, rig, checker);
+  checker.Conclude();
+}
+
 Rig::Options DrawLastingOptions(uint64_t seed) {
   Rig::Options options = DrawOptions(seed);
   options.duration = 70 * kSecond;

@@ -26,6 +26,9 @@ void RandomFaults(Rig& rig, Checker& checker);
 // The same, where not even a tight disk may keep hosts waiting afterwards.
 void RandomFaultsThatSlowNobody(Rig& rig, Checker& checker);
 
+// The same, while etcd loses writes or its disks too.
+void RandomFaultsWithAmnesia(Rig& rig, Checker& checker);
+
 // The same cluster with longer streams. After its faults some troubles stay, such as late hosts,
 // little memory, and a slow or nearly full disk, and the seal must follow the slowest host.
 Rig::Options DrawLastingOptions(uint64_t seed);

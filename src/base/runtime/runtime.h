@@ -185,6 +185,10 @@ class MetaStore {
 
   // `done` is called once, on the loop, within two seconds. Nothing means an unknown outcome.
   virtual void Run(Transaction transaction, Finished done) = 0;
+  // Where the store's members last were, for another process's client, which may have missed a
+  // move.
+  virtual std::string Whereabouts() const { return ""; }
+  virtual void NoteWhereabouts(const std::string& /*whereabouts*/) {}
 };
 
 }  // namespace stitch

@@ -69,6 +69,13 @@ Machine& World::AddMachine(const std::string& address) {
   return at->second;
 }
 
+void World::Move(Machine& machine, const std::string& address) {
+  machine.Kill();
+  auto entry = machines_.extract(machine.address_);
+  entry.key() = machine.address_ = address;
+  STITCH_CHECK(machines_.insert(std::move(entry)).inserted);
+}
+
 Nanos World::Transmit(const std::string& from, const std::string& to, const Message& message) {
   int64_t bytes = 0;
   for (const Bytes& part : message.parts) bytes += std::ssize(part);

@@ -107,6 +107,8 @@ class World : public Scheduler {
 
   Machine& AddMachine(const std::string& address);
   Machine* Find(const std::string& address);
+  // Ends the machine's process, and gives the machine that address.
+  void Move(Machine& machine, const std::string& address);
   // Queues a message on both machines' links, and returns how long it takes to get through them.
   Nanos Transmit(const std::string& from, const std::string& to, const Message& message);
 

@@ -92,6 +92,12 @@ class Etcd final : public MetaStore {
     AskName();
   }
 
+  std::string Whereabouts() const override { return listed_.SerializeAsString(); }
+
+  void NoteWhereabouts(const std::string& whereabouts) override {
+    if (etcd::MemberListResponse list; list.ParseFromString(whereabouts)) FollowMoves(list);
+  }
+
  private:
   using Channels = std::vector<std::shared_ptr<grpc::Channel>>;
 
@@ -147,9 +153,9 @@ class Etcd final : public MetaStore {
                           }));
   }
 
-  void FollowMoves(const Attempt<etcd::MemberListResponse>& list) try {
+  void FollowMoves(const etcd::MemberListResponse& list) try {
     ClusterAccess moved = access_;
-    if (list.status.ok()) moves_.Extend(list.response, moved.addresses);
+    moves_.Extend(list, moved.addresses);
     if (moved.addresses == access_.addresses) return;
     members_ = Connect(moved);
     access_ = std::move(moved);
@@ -221,7 +227,9 @@ class Etcd final : public MetaStore {
         if (name_.own().empty() && access_.addresses.size() > 1) AskName();
         Call<etcd::MemberListResponse>(attempt.member, "/etcdserverpb.Cluster/MemberList",
                                        etcd::MemberListRequest(), kReadAttempt,
-                                       [this](const auto& list) { FollowMoves(list); });
+                                       [this](const auto& list) {
+                                         if (list.status.ok()) FollowMoves(listed_ = list.response);
+                                       });
       }
       return job.done(Decode(attempt.response));
     }
@@ -237,6 +245,7 @@ class Etcd final : public MetaStore {
   grpc::CompletionQueue queue_;
   ClusterAccess access_;
   EtcdAddresses moves_;
+  etcd::MemberListResponse listed_;
   Reloading<Channels> members_;
   size_t current_ = 0;
   EtcdName name_;

@@ -174,7 +174,7 @@ void RedeemDeparted(const pb::Receipt& receipt, const pb::Departure& departure,
                      host, now, edit.state);
   if (!after) return;
   if (HasClosed(receipt)) after->set_ending(pb::CLOSED);
-  edit.departures.push_back(StoreDeparture(*after));
+  edit.registry.push_back(StoreDeparture(*after));
 }
 
 }  // namespace
@@ -209,7 +209,7 @@ void Accountant::Settle(const pb::AccountRequest& request, pb::Ending ending, On
       } else if (auto changed =
                      ChangeDeparted(before, amend, request.host(), peers_.Now(), edit.state)) {
         after = *changed;
-        edit.departures.push_back(StoreDeparture(after));
+        edit.registry.push_back(StoreDeparture(after));
       }
       *reply->mutable_receipt() = ReceiptOf(after, edit.state, peers_.Now());
       return !Same(before, after);
@@ -240,7 +240,7 @@ void Accountant::Redeem(const pb::ReceiptsRequest& request, OnDone done) {
                          request.host(), peers_.Now(), edit);
         }
       }
-      return !edit.departures.empty();
+      return !edit.registry.empty();
     };
     control_.Update(change, [=](bool ok) { done(ok ? *reply : pb::AccountReply()); });
   };

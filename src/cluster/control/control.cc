@@ -8,6 +8,7 @@
 #include "base/core/log.h"
 #include "cluster/control/gaps.h"
 #include "cluster/control/identity.h"
+#include "cluster/control/restores.h"
 #include "cluster/control/seal_pages.h"
 
 namespace stitch {
@@ -16,6 +17,7 @@ namespace {
 constexpr const char* kHeadPrefix = "stitch/control/head/";
 // Only in the history: the number of the latest seal that the node has shown.
 constexpr const char* kShownKey = "shown";
+constexpr std::string_view kClaim = "being rebuilt by ";
 
 // Heartbeats tell of changes sooner. The poll finds those of a node that died right after. It is
 // a little longer than a window, so that the reads of the seals make it needless.
@@ -30,8 +32,7 @@ constexpr size_t kMostWrites = 64;
 constexpr Nanos kWriteRetried = 5 * kSecond;
 
 MetaStore::Entry EntryOf(const MetaStore::Outcome& outcome, std::string_view key) {
-  const auto at = std::ranges::find(outcome.entries, key, &MetaStore::Entry::key);
-  return at == outcome.entries.end() ? MetaStore::Entry{} : *at;
+  return stitch::EntryOf(outcome.entries, key);
 }
 
 uint64_t VersionOf(const MetaStore::Outcome& outcome) {
@@ -72,10 +73,9 @@ bool Continues(const pb::ControlState& found, bool rebuilt, const pb::ControlSta
     return same ? same->stream() != tenure.stream() : tenure.id() > found.roster_revision();
   };
   if (std::ranges::any_of(own.roster(), is_another)) return false;
-  return !rebuilt ||
-         (found.rebuilt_from() >= own.version() &&
-          (own.starts().empty() || std::ranges::count(found.starts(), own.starts().rbegin()->id(),
-                                                      &pb::ControlState::Start::id) > 0));
+  return (!rebuilt || found.rebuilt_from() >= own.version()) &&
+         (own.starts().empty() || std::ranges::count(found.starts(), own.starts().rbegin()->id(),
+                                                     &pb::ControlState::Start::id) > 0);
 }
 
 void AddGeneration(MetaStore::Outcome& outcome) {
@@ -86,6 +86,8 @@ void AddGeneration(MetaStore::Outcome& outcome) {
 
 }  // namespace
 
+std::string ClaimOf(uint64_t cluster) { return fmt::format("{}{:016x}", kClaim, cluster); }
+
 Control::Control(Loop& loop, Disk& disk, MetaStore& meta, const NodeOptions& options)
     : loop_(loop), disk_(disk), meta_(meta), options_(options) {}
 
@@ -93,6 +95,8 @@ void Control::Start(const pb::Identity& identity, const Entries& history) {
   seen_ = identity;
   if (const MetaStore::Outcome past{.entries = history}; VersionOf(past) != 0) {
     past_.emplace().Catch(history, VersionOf(past), true);
+    registry_.Load(history);
+    registry_.Apply(past_->just_registered());
     unshown_ = JoinSeal(SealOf(past), history);
     latest_ = MarkOf(past);
     shown_.ParseFromString(EntryOf(past, kShownKey).value);
@@ -210,23 +214,64 @@ void Control::RunUpdate() {
   Edit edit{state()};
   const bool changed = updates_.front().change(edit);
   const pb::ControlState& next = changed ? edit.state : state();
-  const bool due = !std::ranges::all_of(next.roster(), std::bind_front(&Control::IsKept, this));
-  const bool seals = due && shown_.hash() == latest_.hash();
+  const bool durable = changed && edit.durable && !options_.lone;
+  const bool due =
+      durable || !std::ranges::all_of(next.roster(), std::bind_front(&Control::IsKept, this));
+  const bool seals = due && shown_.hash() == latest_.hash() && MayGoOn();
   // Or streams would stand still if the store went away before a second write.
   if (changed && due && !seals &&
       std::exchange(updates_.front().awaited, latest_.hash()) != latest_.hash())
     return loop_.Post([=, this] { Confirm([finish] { finish(Result::kRefused); }); });
   if (!changed && !seals) return loop_.Post([finish] { finish(Result::kApplied); });
   MetaStore::Transaction transaction = Unchanged();
-  if (changed) transaction.writes = std::move(edit.departures);
+  if (changed) {
+    edit.state.set_registry_digest(registry_.DigestAfter(edit.registry));
+    transaction.writes = std::move(edit.registry);
+  }
   if (seals) AddSeal(latest_seal(), state().version() + changed, transaction);
   if (changed) {
     transaction.writes.push_back({kStampKey, std::to_string(state().version() + 1)});
     log_.Store(std::move(edit.state), transaction.writes);
   }
-  Exchange(std::move(transaction), 1, [=, this](Result result) {
+  Exchange(std::move(transaction), 1, [=, this, version = state().version() + 1](Result result) {
+    if (durable && result == Result::kApplied) {
+      Done& done = updates_.front().done;
+      done = [=, this](bool) { Confirm([=, this] { done(shown_.state_version() >= version); }); };
+    }
     if (seals && result == Result::kApplied) Confirm([] {});
     finish(result);
+  });
+}
+
+void Control::Register(StateLog::Writes writes, bool durable, Done done) {
+  registrations_.push_back({std::move(writes), durable, std::move(done)});
+  RunRegistrations();
+}
+
+void Control::RunRegistrations() {
+  if (registrations_.empty() || std::exchange(registering_, true)) return;
+  std::map<std::string, std::optional<std::string>> writes;
+  std::vector<Done> waiting;
+  bool durable = false;
+  do {
+    Registration& first = registrations_.front();
+    for (auto& [key, value] : first.writes) writes[key] = std::move(value);
+    durable |= first.durable;
+    waiting.push_back(std::move(first.done));
+    registrations_.pop_front();
+  } while (!registrations_.empty() &&
+           writes.size() + registrations_.front().writes.size() <= Registry::kMostWrites);
+  const auto change = [=, this](Edit& edit) {
+    for (const auto& [key, value] : writes) {
+      if (registry_.WouldChange({key, value})) edit.registry.push_back({key, value});
+    }
+    edit.durable = durable;
+    return !edit.registry.empty();
+  };
+  Update(change, [=, this](bool ok) {
+    for (const Done& done : waiting) done(ok);
+    registering_ = false;
+    RunRegistrations();
   });
 }
 
@@ -250,7 +295,7 @@ void Control::AddSeal(pb::Seal seal, uint64_t version, MetaStore::Transaction& t
 void Control::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision, Done done) {
   const bool undercut = FirstChangedWindow(state(), roster_revision) < next.read_before();
   if (undercut || next.number() != latest_.number() + 1 || shown_.hash() != latest_.hash() ||
-      epoch != state().epoch()) {
+      epoch != state().epoch() || !MayGoOn()) {
     return loop_.Post([done] { done(false); });
   }
   MetaStore::Transaction transaction = Unchanged();
@@ -287,8 +332,11 @@ void Control::Send(MetaStore::Transaction transaction, uint64_t changes,
                    std::function<void(Result)> done) {
   if (stopped_) return;
   const uint64_t from = state().version() + 1;
-  const bool whole = changes == kEverything;
+  const bool whole = changes >= kEverything;
   transaction.reads = {whole ? std::string(kControlPrefix) : kHeadPrefix};
+  if (changes == kWithRegistry) {
+    std::ranges::copy(Registry::kPrefixes, std::back_inserter(transaction.reads));
+  }
   for (uint64_t i = 0; !whole && i < changes; ++i) {
     transaction.reads.push_back(StateLog::ChangeKey(from + i));
   }
@@ -299,7 +347,11 @@ void Control::Send(MetaStore::Transaction transaction, uint64_t changes,
     const Result result = outcome.applied ? Result::kApplied : Result::kRefused;
     bool adopted = false;
     try {
-      const std::string fault = FaultOf(outcome, floor);
+      StateLog found;
+      if (whole && VersionOf(outcome) != 0) found.Catch(outcome.entries, VersionOf(outcome), true);
+      if (IsDisplaced(outcome, found.state())) return StartAsNew();
+      std::string fault = FaultOfOwner(found.state());
+      if (fault.empty()) fault = FaultOf(outcome, floor);
       const bool anew = ruins_ || GenerationOf(outcome.revision) != generation_;
       if ((!fault.empty() && !logged) || ((!fault.empty() || anew) && !whole)) {
         return Send(LoggedRead(), logged || anew ? kEverything : changes, [=](Result read) {
@@ -307,10 +359,18 @@ void Control::Send(MetaStore::Transaction transaction, uint64_t changes,
         });
       }
       if (!fault.empty()) {
-        NoteRuins(outcome, fault);
+        NoteRuins({outcome.entries, found.state()}, fault);
         return done(Result::kUnknown);
       }
-      adopted = Adopt(outcome, whole);
+      // The changes of earlier releases do not list their writes to the registry.
+      const bool outdated = whole ? found.state().registry_digest() != registry_.digest()
+                                  : from > 1 && state().registry_digest() == 0;
+      if (outdated && changes != kWithRegistry && VersionOf(outcome) != 0 &&
+          (whole || VersionOf(outcome) > state().version())) {
+        return Send({}, kWithRegistry,
+                    [=](Result read) { done(read == Result::kUnknown ? read : result); });
+      }
+      adopted = Adopt(outcome, changes, found.state());
     } catch (const Error& error) {
       IndexRoster();
       return Stop(true, fmt::format("cannot use the meta store: {}", error.what()));
@@ -357,28 +417,55 @@ std::string Control::FaultOf(const MetaStore::Outcome& outcome, const pb::Identi
   return forked && !gives_way_ ? "it has gone on from an earlier point" : "";
 }
 
-void Control::NoteRuins(const MetaStore::Outcome& outcome, const std::string& fault) {
-  if (StateLog found; VersionOf(outcome) != 0) {
-    found.Catch(outcome.entries, VersionOf(outcome), true);
-    if (seen_.cluster() != found.state().cluster() && seen_.cluster() != 0) throw Stranger();
-  }
+std::string Control::FaultOfOwner(const pb::ControlState& found) const {
+  if (found.version() == 0 || seen_.cluster() == 0 || seen_.cluster() == found.cluster()) return "";
+  if (!IsBlank(found) || found.format() > options_.format) throw Stranger();
+  return "a stitcher with an empty folder has begun a new cluster in it";
+}
+
+bool Control::IsDisplaced(const MetaStore::Outcome& outcome, const pb::ControlState& found) const {
+  if (options_.lone || known_state().version() == 0 || !IsBlank(known_state())) return false;
+  const std::string stamp = EntryOf(outcome, kStampKey).value;
+  if (stamp.starts_with(kClaim)) return stamp != ClaimOf(seen_.cluster());
+  return found.version() != 0 && found.cluster() != seen_.cluster();
+}
+
+void Control::StartAsNew() {
+  if (std::exchange(displaced_, true)) return;
+  const auto error = std::make_shared<std::string>();
+  const auto forget = [this, error] {
+    try {
+      RemoveIdentity(disk_);
+    } catch (const Error& failure) {
+      *error = failure.what();
+    }
+  };
+  loop_.Offload(kDiskJob, forget, [this, error] {
+    if (!error->empty()) return Stop(true, fmt::format("cannot use the data folder: {}", *error));
+    options_.on_damage();
+    Stop(true,
+         "this stitcher has no data, and is to join the cluster that etcd now has, so it starts "
+         "again");
+  });
+}
+
+void Control::NoteRuins(Ruins ruins, const std::string& fault) {
   if (seen_.cluster() != 0 && (known_state().version() == 0 || options_.lone)) {
     throw Error("it has gone back, and this folder has no copy to rebuild it from: {}", fault);
   }
   if (!ruins_)
     Log("the meta store has gone back, and is rebuilt once most stitchers agree: {}", fault);
-  ruins_ = outcome.entries;
+  ruins.since = ruins_ ? ruins_->since : loop_.Steady();
+  ruins_ = std::move(ruins);
 }
 
-bool Control::Adopt(const MetaStore::Outcome& outcome, bool whole) {
+bool Control::Adopt(const MetaStore::Outcome& outcome, uint64_t changes,
+                    const pb::ControlState& found) {
   if (const uint64_t generation = GenerationOf(outcome.revision);
       generation != generation_ || gives_way_ ||
-      (whole && state().version() != 0 && VersionOf(outcome) > state().version())) {
-    StateLog found;
-    found.Catch(outcome.entries, VersionOf(outcome), true);
-    if (seen_.cluster() != found.state().cluster() && seen_.cluster() != 0) throw Stranger();
+      (state().version() != 0 && found.version() > state().version())) {
     if (state().version() != 0 &&
-        (gives_way_ || !Continues(found.state(), generation != generation_, state()))) {
+        (gives_way_ || !Continues(found, generation != generation_, state()))) {
       options_.on_damage();
       Stop(true,
            "the cluster has gone on without a change that only this stitcher had read, so it "
@@ -391,6 +478,7 @@ bool Control::Adopt(const MetaStore::Outcome& outcome, bool whole) {
   }
   ruins_.reset();
   const bool reachable_before = silence() < kPatience;
+  if (answered_at_ == 0 || silence() > kLongestBreak) unbroken_since_ = loop_.Steady();
   if (!reachable_before) {
     present_since_ = loop_.Steady();
     writes_fail_since_.reset();
@@ -398,10 +486,11 @@ bool Control::Adopt(const MetaStore::Outcome& outcome, bool whole) {
   answered_at_ = loop_.Steady();
   generation_revision_ = EntryOf(outcome, kGenerationKey).revision;
   answered_revision_ = std::max(answered_revision_, outcome.revision);
-  return Follow(outcome, whole);
+  return Follow(outcome, changes);
 }
 
-bool Control::Follow(const MetaStore::Outcome& outcome, bool whole) {
+bool Control::Follow(const MetaStore::Outcome& outcome, uint64_t changes) {
+  const bool whole = changes >= kEverything;
   const MetaStore::Entry stamp = EntryOf(outcome, kStampKey);
   const MetaStore::Entry seal_entry = EntryOf(outcome, kSealKey);
   const bool new_state = stamp.revision > stamp_revision_;
@@ -419,6 +508,8 @@ bool Control::Follow(const MetaStore::Outcome& outcome, bool whole) {
     if (seen_.cluster() != 0 && seen_.cluster() != state().cluster()) {
       throw Stranger();
     }
+    if (changes == kWithRegistry) registry_.Load(outcome.entries);
+    registry_.Apply(log_.just_registered());
     stamp_revision_ = stamp.revision;
     unsaved_ |= seen_.cluster() == 0;  // Or the folder could hold data and not yet know whose.
     seen_.set_cluster(state().cluster());
@@ -490,6 +581,7 @@ Entries Control::Keys() const {
   for (auto& [key, value] : StateLog::Spread(state())) keys.push_back({key, std::move(value)});
   for (auto& [key, value] : SplitSeal(latest_seal()))
     keys.push_back({key, std::move(value), seal_revision_});
+  for (const auto& [key, value] : registry_.keys()) keys.push_back({key, value});
   return keys;
 }
 
@@ -497,11 +589,13 @@ pb::Memory Control::Describe() const {
   pb::Memory memory;
   memory.set_node(self());
   memory.set_lost(ruins_.has_value());
+  memory.set_on_copy(on_copy_ && past_);
   memory.set_generation(generation_);
   memory.set_version(known_state().version());
   *memory.mutable_latest() = latest_;
   *memory.mutable_shown() = shown_;
   *memory.mutable_starts() = known_state().starts();
+  *memory.mutable_proof() = SignSeal(known_state(), shown_, StartOf(latest_seal().sealed_before()));
   return memory;
 }
 
@@ -535,10 +629,11 @@ void Control::Learn(const pb::RecallReply& recalled) {
   for (const MetaStore::Entry& entry : outcome.entries)
     outcome.revision = std::max(outcome.revision, entry.revision);
   NoteRevision(outcome.revision);
-  if (stopped_ || ruins_ || state().version() == 0 || GenerationOf(outcome.revision) != generation_)
+  if (stopped_ || ruins_ || state().registry_digest() == 0 ||
+      GenerationOf(outcome.revision) != generation_)
     return;
   try {
-    if (FaultOf(outcome, {}).empty()) Follow(outcome, false);
+    if (FaultOf(outcome, {}).empty()) Follow(outcome, 0);
   } catch (const Error& error) {
     IndexRoster();
     Stop(true, fmt::format("cannot use the meta store: {}", error.what()));

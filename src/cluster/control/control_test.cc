@@ -43,6 +43,7 @@ class ControlTest : public testing::Test {
   void Write() {
     const auto name = [this](Control::Edit& edit) {
       edit.state.set_cluster(cluster_);
+      edit.state.set_departed_events(1);  // A cluster with no data gives way to any other.
       if (edit.state.members().empty()) edit.state.add_members()->set_id(1);
       return true;
     };

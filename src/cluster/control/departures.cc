@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cstring>
+
 #include "cluster/control/meta_reads.h"
 
 namespace stitch {
@@ -17,7 +19,7 @@ void Read(MetaStore& meta, std::vector<std::string> prefixes, OnDepartures done)
     if (!entries) return done(std::nullopt);
     Departures found;
     for (const MetaStore::Entry& entry : *entries)
-      found[std::strtoull(&entry.key[kDeparturePrefix.size()], nullptr, 16)].ParseFromString(
+      found[std::strtoull(&entry.key[std::strlen(kDeparturePrefix)], nullptr, 16)].ParseFromString(
           entry.value);
     done(std::move(found));
   });
@@ -62,7 +64,7 @@ std::vector<MetaStore::Transaction::Write> ForgetDepartures(const Departures& gr
   std::ranges::sort(by_age);
   std::vector<MetaStore::Transaction::Write> writes;
   for (const auto& [age, stream] : by_age) {
-    if (group.size() - writes.size() <= kept || writes.size() == kMaxDeparturesAtOnce) break;
+    if (group.size() - writes.size() <= kept || writes.size() == Registry::kMostWrites) break;
     const Nanos ended = group.at(stream).end().progress();
     writes.push_back({KeyOf(stream), std::nullopt});
     state.set_forgotten_by(std::max(state.forgotten_by(), ended));

@@ -9,15 +9,13 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/control/registry.h"
 #include "cluster/control/state.h"
 
 namespace stitch {
 
 using Departures = std::map<StreamId, pb::Departure>;
 using OnDepartures = std::function<void(std::optional<Departures>)>;
-
-inline constexpr std::string_view kDeparturePrefix = "stitch/departed/";
-inline constexpr size_t kMaxDeparturesAtOnce = 45;
 
 // Stream ids are random, so their first byte divides the marks into even groups, small to read.
 inline constexpr uint64_t kDepartureGroups = 256;

@@ -21,6 +21,11 @@ void Replace(Disk& disk, const std::vector<Bytes>& record) {
 
 }  // namespace
 
+MetaStore::Entry EntryOf(const Entries& entries, std::string_view key) {
+  const auto at = std::ranges::find(entries, key, &MetaStore::Entry::key);
+  return at == entries.end() ? MetaStore::Entry{} : *at;
+}
+
 pb::RecallReply PackEntries(const Entries& entries) {
   pb::RecallReply packed;
   for (const auto& [key, value, revision] : entries) {

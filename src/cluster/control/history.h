@@ -11,6 +11,9 @@ namespace stitch {
 
 using Entries = std::vector<MetaStore::Entry>;
 
+// Empty if there is none with that key.
+MetaStore::Entry EntryOf(const Entries& entries, std::string_view key);
+
 pb::RecallReply PackEntries(const Entries& entries);
 Entries UnpackEntries(const pb::RecallReply& packed);
 

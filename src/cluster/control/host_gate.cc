@@ -103,6 +103,12 @@ void HostGate::Handle(std::string_view method, Handler handler) {
 // A call that fails is like one that is lost, so its collector keeps its batches.
 void HostGate::Admit(std::string_view method, const Handler& handler, Message request,
                      Respond respond) {
+  if (method == kExpectMethod) founding_.NoteLeaver(HeadOf<pb::ExpectRequest>(request).members());
+  if (method == kOpenMethod && founding_.AwaitsRebuild()) {
+    pb::OpenReply retry;
+    retry.set_error("etcd was empty, and the stitcher waits for the others to rebuild it");
+    return respond(Pack(retry));
+  }
   static const CallersCertificate kNone;
   const std::shared_ptr<const CallersCertificate> keep = request.caller;
   const CallersCertificate& certificate = keep ? *keep : kNone;
@@ -133,25 +139,31 @@ void HostGate::Admit(std::string_view method, const Handler& handler, Message re
 }
 
 Network::Respond HostGate::Witness(const pb::Credentials& shown, Respond respond) {
-  const std::optional<Nanos> now = now_();
-  if (!now) return respond;
-  if (HasNews(shown, control_.state())) {
+  if (!now_()) return respond;
+  witness_(shown);
+  // Its seal may be all that keeps these members from going on, or that lets them.
+  if (control_.reachable() && !control_.MayGoOn()) return respond;
+  if (HasNews(shown.seal(), control_.state())) {
     if (control_.reachable() && !std::exchange(updating_, true)) {
-      control_.Update([shown](Control::Edit& edit) { return Believe(shown, edit.state); },
+      control_.Update([shown](Control::Edit& edit) { return Believe(shown.seal(), edit.state); },
                       [this](bool) { updating_ = false; });
     }
     return respond;
   }
-  // A node that is a moment behind must not take a later seal away.
-  const pb::Seal& seal = control_.seal();
-  const bool behind = seal.start() != 0 && shown.seal().start() == seal.start() &&
-                      shown.seal().seal() > seal.number() &&
-                      seal.start() == control_.state().starts().rbegin()->id();
-  if (behind || seal.start() == 0 || control_.unconfirmed()) return respond;
-  pb::Credentials given;
-  *given.mutable_seal() = SignSeal(control_.state(), seal, *now);
-  return [tail = given.SerializeAsString(), respond = std::move(respond)](Message reply) {
-    reply.head += tail;
+  // The seal is the one at the time of the reply, which so covers all that it acknowledges.
+  return [this, theirs = shown.seal(), respond = std::move(respond)](Message reply) {
+    // A node that is a moment behind must not take a later seal away.
+    const pb::SealMark& seal = control_.shown();
+    const bool behind =
+        seal.start() != 0 && theirs.start() == seal.start() &&
+        (theirs.seal() > seal.number() ||
+         (theirs.seal() == seal.number() && theirs.version() > seal.state_version())) &&
+        seal.start() == control_.state().starts().rbegin()->id();
+    if (!behind && seal.start() != 0 && !control_.unconfirmed()) {
+      pb::Credentials given;
+      *given.mutable_seal() = SignSeal(control_.state(), seal, *now_());
+      given.AppendToString(&reply.head);
+    }
     respond(std::move(reply));
   };
 }

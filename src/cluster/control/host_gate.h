@@ -4,6 +4,7 @@
 #pragma once
 
 #include "cluster/control/control.h"
+#include "cluster/control/founding.h"
 #include "cluster/control/heard_hosts.h"
 
 namespace stitch {
@@ -14,11 +15,20 @@ class HostGate final : public Network {
   // Hears of each collector that is refused until it enrols again, and so must be awaited.
   using OnRefusal = std::function<void(const RefusedCaller&)>;
 
+  // Hears of the signed seal that each live collector shows.
+  using OnWitness = std::function<void(const pb::Credentials&)>;
+
   // `now` tells the cluster's time, once the state has this node's start.
   HostGate(
-      Network& network, Control& control, std::function<std::optional<Nanos>()> now,
-      OnRefusal refused = [](const RefusedCaller&) {})
-      : network_(network), control_(control), now_(std::move(now)), refused_(std::move(refused)) {}
+      Network& network, Control& control, Founding& founding,
+      std::function<std::optional<Nanos>()> now, OnRefusal refused = [](const RefusedCaller&) {},
+      OnWitness witness = [](const pb::Credentials&) {})
+      : network_(network),
+        control_(control),
+        founding_(founding),
+        now_(std::move(now)),
+        refused_(std::move(refused)),
+        witness_(std::move(witness)) {}
 
   void Call(const std::string& address, Lane lane, std::string_view method, Message request,
             Nanos timeout, Done done) override {
@@ -42,8 +52,10 @@ class HostGate final : public Network {
 
   Network& network_;
   Control& control_;
+  Founding& founding_;
   const std::function<std::optional<Nanos>()> now_;
   const OnRefusal refused_;
+  const OnWitness witness_;
   bool updating_ = false;  // One at a time, since every caller will be back.
 };
 

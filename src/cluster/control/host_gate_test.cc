@@ -40,7 +40,7 @@ class Gate : public testing::Test, public Network {
       keyed.set_stream(kKeyed);
       keyed.set_host("www");
       keyed.set_host_id(IdOfKey("own"));
-      edit.departures.push_back({"stitch/enrolled/2/db", "\x09........"});
+      edit.registry.push_back({"stitch/enrolled/2/db", "\x09........"});
       edit.state.add_revoked()->set_id(kRevoked);
       return true;
     };
@@ -56,7 +56,8 @@ class Gate : public testing::Test, public Network {
   bool Passes(std::string_view method, Message request,
               const CallersCertificate& caller = {HostIdentity{"web", 1}}) {
     bool passed = false;
-    HostGate gate(*this, machine_.program<Control>(), [] { return 0; });
+    Founding founding(*loop_, machine_.program<Control>());
+    HostGate gate(*this, machine_.program<Control>(), founding, [] { return 0; });
     gate.Handle(method, [&](const Message&, const Respond&) { passed = true; });
     request.caller = std::make_shared<CallersCertificate>(caller);
     try {
@@ -140,7 +141,9 @@ TEST_F(Gate, KeepsAStreamToItsKeyWhateverTheCertificatesName) {
 
 TEST_F(Gate, AsksNobodyToEnrolAgainBeforeItHasReadTheState) {
   Control starting(*loop_, machine_.disk(), machine_.process(), options_);
-  HostGate gate(*this, starting, [] { return 0; }, [](const RefusedCaller&) { ADD_FAILURE(); });
+  Founding founding(*loop_, starting);
+  HostGate gate(
+      *this, starting, founding, [] { return 0; }, [](const RefusedCaller&) { ADD_FAILURE(); });
   gate.Handle(kClockMethod, [](const Message&, const Respond&) { ADD_FAILURE(); });
   const CallersCertificate caller{HostIdentity{.host = "web", .enrolment = 1, .era = 5}};
   EXPECT_THAT(

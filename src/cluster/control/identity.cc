@@ -85,6 +85,11 @@ void SaveIdentity(Disk& disk, const pb::Identity& identity) {
   disk.SyncFolder();
 }
 
+void RemoveIdentity(Disk& disk) {
+  disk.Remove(kFile);
+  disk.SyncFolder();
+}
+
 void MarkFolder(Disk& disk) try {
   std::string file = FindMark(disk);
   if (file.empty()) disk.Append(file = "born.new", {});

@@ -17,6 +17,8 @@ std::optional<pb::Identity> LoadIdentity(Disk& disk);
 
 // Atomic and durable.
 void SaveIdentity(Disk& disk, const pb::Identity& identity);
+// The next start then takes the folder for a new one, and discards its history.
+void RemoveIdentity(Disk& disk);
 
 // Leaves an empty file that has its own time of birth in its name. A copy of it is born later.
 // A disk that fails is left without one.

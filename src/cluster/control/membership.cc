@@ -53,13 +53,15 @@ std::optional<pb::AdminReply> Obstacle(const pb::Member& member, bool force, con
                "it is live, so it can be drained without force");
 }
 
+bool IsMeant(const pb::DrainRequest& request, const pb::Member& member) {
+  if (request.node() != 0) return member.id() == request.node();
+  return member.address() == request.address() || IdText(member.id()) == request.address();
+}
+
 pb::AdminReply Drain(const pb::DrainRequest& request, const Peers& peers, Nanos asked_at,
                      pb::ControlState& state, bool& changed) {
   auto& members = *state.mutable_members();
-  const auto member = std::ranges::find_if(members, [&](const pb::Member& m) {
-    if (request.node() != 0) return m.id() == request.node();
-    return m.address() == request.address() || fmt::format("{:016x}", m.id()) == request.address();
-  });
+  const auto member = std::ranges::find_if(members, std::bind_front(IsMeant, request));
   if (member == members.end()) return DrainOutcome(request, state);
   pb::AdminReply reply = Reply(pb::AdminReply::STARTED);
   reply.set_node(member->id());
@@ -87,7 +89,7 @@ pb::AdminReply Drain(const pb::DrainRequest& request, const Peers& peers, Nanos 
 }  // namespace
 
 Membership::Membership(Loop& loop, Network& network, Control& control, Peers& peers,
-                       const NodeOptions& options)
+                       Rebuilder& rebuilder, const NodeOptions& options)
     : loop_(loop),
       network_(network),
       control_(control),
@@ -105,6 +107,7 @@ Membership::Membership(Loop& loop, Network& network, Control& control, Peers& pe
                                respond(Pack(reply));
                              });
   control.OnState([this] { FollowState(); });
+  control.OnSeal([this] { FollowSeal(); });
   Serve<pb::RetireRequest>(network, kRetireMethod,
                            [this, &peers](auto request, auto, auto respond) {
                              const auto sends = [&peers](const pb::Tenure& tenure) {
@@ -117,12 +120,18 @@ Membership::Membership(Loop& loop, Network& network, Control& control, Peers& pe
                                return Run(retire, respond);
                              peers.GatherReports([=, this](bool) { Run(retire, respond); });
                            });
-  Serve<pb::DrainRequest>(network, kDrainMethod, [this, &peers](auto request, auto, auto respond) {
-    const Command drain = std::bind_front(Drain, request, std::cref(peers), loop_.Steady());
-    if (!joined_ || !request.force()) return Run(drain, respond);
-    // One that has just died is still heard, as are all just after this node's start.
-    peers.CallRoll([=, this](bool) { Run(drain, respond); });
-  });
+  Serve<pb::DrainRequest>(
+      network, kDrainMethod, [this, &peers, &rebuilder](auto request, auto, auto respond) {
+        if (control_.ruins() && request.force()) {
+          for (const pb::Member& member : control_.known_state().members()) {
+            if (IsMeant(request, member)) return respond(Pack(rebuilder.ForceOut(member.id())));
+          }
+        }
+        const Command drain = std::bind_front(Drain, request, std::cref(peers), loop_.Steady());
+        if (!joined_ || !request.force()) return Run(drain, respond);
+        // One that has just died is still heard, as are all just after this node's start.
+        peers.CallRoll([=, this](bool) { Run(drain, respond); });
+      });
 }
 
 void Membership::Join(bool on_copy, Task joined) {
@@ -136,6 +145,7 @@ void Membership::Join(bool on_copy, Task joined) {
     if (!std::exchange(complained_, true)) Log("waiting for etcd");
     loop_.After(kJoinRetry, [=, this] { Join(on_copy, joined); });
   };
+  if (on_copy) control_.NoteCopy();
   // Reading comes first, so that nothing is written to a store that has gone back.
   control_.Sync([=, this](bool synced) {
     if (!synced) return finish(false);
@@ -234,9 +244,10 @@ bool Membership::Register(bool on_copy, pb::ControlState& state) {
     EraseIf(members, [&](const auto& other) { return other.address() == options_.address; });
     const bool others_stay = !std::ranges::all_of(members, &pb::Member::draining);
     state.clear_delete_oldest();
+    const bool founds = members.empty();
     pb::Member& added = *members.Add();
     added.set_id(self);
-    added.set_folder_since(state.version());
+    added.set_folder_since(founds ? state.version() : kUnsettled);
     // Its disk was not gone after all, and may have results that were taken for lost.
     added.set_draining(others_stay && std::ranges::count(state.forced_out(), self) > 0);
     std::ranges::sort(members, {}, &pb::Member::id);
@@ -264,10 +275,18 @@ bool Membership::Register(bool on_copy, pb::ControlState& state) {
   return true;
 }
 
+void Membership::FollowSeal() {
+  if (control_.seal().number() == last_seal_.number) return;
+  const Sighting now{control_.seal().number(), control_.state().version(), loop_.Steady()};
+  const Nanos since = control_.present_since();
+  if (std::exchange(last_seal_, now).at >= since && watched_seal_.at < since) watched_seal_ = now;
+}
+
 void Membership::Vouch() {
   if (!MayYetVouch(control_.state()) || std::exchange(vouching_, true)) return;
   const auto vouch = [this](Control::Edit& edit) {
-    return VouchAsMember(control_.self(), edit.state);
+    const bool watched = control_.reachable() && watched_seal_.at >= control_.present_since();
+    return VouchAsMember(control_.self(), watched ? watched_seal_.version : UINT64_MAX, edit.state);
   };
   control_.Update(vouch, [this, version = control_.state().version()](bool ok) {
     loop_.After(kJoinRetry, [=, this] {

@@ -3,13 +3,14 @@
 
 #include "cluster/control/control.h"
 #include "cluster/control/peers.h"
+#include "cluster/control/rebuilder.h"
 #include "trace/protocol/admin.pb.h"
 
 namespace stitch {
 
 class Membership {
  public:
-  Membership(Loop& loop, Network& network, Control& control, Peers& peers,
+  Membership(Loop& loop, Network& network, Control& control, Peers& peers, Rebuilder& rebuilder,
              const NodeOptions& options);
 
   // Registers a new incarnation of this node, trying until it works. From then on the node is
@@ -30,6 +31,7 @@ class Membership {
   // Stops the node, and returns true, if its address is a name that leads to another machine too.
   bool GiveUpSharedName(const pb::ControlState& state);
   bool Register(bool on_copy, pb::ControlState& state);
+  void FollowSeal();
   void Vouch();
   void FollowState();
   void Run(Command command, Network::Respond respond);
@@ -43,6 +45,14 @@ class Membership {
   bool joined_ = false;
   bool complained_ = false;
   bool vouching_ = false;
+  struct Sighting {  // Of a seal with a new number.
+    uint64_t number = 0;
+    uint64_t version = UINT64_MAX;  // Of the state.
+    Nanos at = INT64_MIN;
+  };
+  Sighting last_seal_;
+  // The first that was made while the meta store answered this node, as it has ever since.
+  Sighting watched_seal_;
   pb::ControlState known_;  // The members as last seen, and no more.
 };
 

@@ -48,6 +48,16 @@ bool ForgetFormer(pb::ControlState& state, Nanos now) {
   return ForgetRestores(now - kFormerFor, state) || state.former_size() != before;
 }
 
+// Every member has a copy of the marks, in its memory and in its history.
+uint64_t KeptDepartures(const Control& control, const Peers& peers) {
+  uint64_t disk = control.options().disk;
+  for (const pb::Member& member : control.state().members()) {
+    if (const uint64_t limit = peers.BeatOf(member.id()).usage().disk_limit())
+      disk = std::min(disk, limit);
+  }
+  return std::min(control.options().kept_departures, Registry::MostKeysFor(disk));
+}
+
 std::map<NodeId, pb::Effort> EffortsOf(const pb::ControlState& state, const Peers& peers) {
   std::map<NodeId, pb::Effort> efforts;
   for (const pb::Member& member : state.members()) {
@@ -132,7 +142,8 @@ void Planner::NoteFalls() {
 
 bool Planner::Chosen() const {
   const auto& members = control_.state().members();
-  if (!control_.reachable() || peers_.Planner() != control_.self()) return false;
+  if (!control_.reachable() || peers_.Planner() != control_.self() || !control_.MayGoOn())
+    return false;
   const auto votes = std::ranges::count_if(members, [&](const pb::Member& member) {
     return member.id() == control_.self() ||
            (peers_.Hears(member.id()) && peers_.BeatOf(member.id()).planner() == control_.self());
@@ -256,13 +267,13 @@ bool Planner::RemoveSealed(Control::Edit& edit) {
     const auto has_windows = [](const pb::Gap& gap) { return gap.begin() < gap.end(); };
     if (progress.complete_before != kEndOfTime || std::ranges::any_of(tenure.gaps(), has_windows) ||
         progress.data_before > control_.seal().sealed_before() ||
-        leaving.size() == kMaxDeparturesAtOnce) {
+        leaving.size() == Registry::kMostWrites) {
       continue;
     }
     leaving.insert(tenure.id());
     AddToTotals(tenure, tenure.end(), totals);
     KeepInSight(tenure, peers_.Now(), edit.state);
-    edit.departures.push_back(StoreDeparture(tenure));
+    edit.registry.push_back(StoreDeparture(tenure));
     grown_groups_.insert(DepartureGroupOf(tenure.stream()));
   }
   if (leaving.empty()) return false;
@@ -280,14 +291,14 @@ void Planner::TrimDepartures() {
   ReadDepartureGroup(
       control_.meta(), group,
       [=, this, before = control_.state().departures()](std::optional<Departures> found) {
-        const size_t kept = control_.options().kept_departures / kDepartureGroups;
+        const size_t kept = KeptDepartures(control_, peers_) / kDepartureGroups;
         const auto forget = [=, this](Control::Edit& edit) {
           // A stream that has left again since the read has a higher mark than the read showed.
           if (!found || edit.state.departures() != before) return false;
-          edit.departures =
+          edit.registry =
               ForgetDepartures(*found, kept, control_.seal().sealed_before(), edit.state);
-          if (edit.departures.size() == kMaxDeparturesAtOnce) grown_groups_.insert(group);
-          return !edit.departures.empty();
+          if (edit.registry.size() == Registry::kMostWrites) grown_groups_.insert(group);
+          return !edit.registry.empty();
         };
         if (found && found->size() > kept) {
           return control_.Update(forget, [this](bool) { planning_ = false; });

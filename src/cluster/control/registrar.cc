@@ -19,10 +19,13 @@ using Record = Registrar::Record;
 using Records = Registrar::Records;
 using Revoked = pb::ControlState::Revoked;
 
-constexpr std::string_view kPrefix = "stitch/enrolled/";
+constexpr std::string_view kPrefix = kEnrolmentPrefix;
 // Each takes 40 bytes in every change of the state.
 constexpr int kMostRevoked = 5000;
 constexpr size_t kMaxKeyBytes = 2048;
+constexpr uint64_t kMostEnrolments = 1 << 14;
+constexpr size_t kForgottenAtOnce = 16;
+constexpr Nanos kDay = 86400 * kSecond;
 
 pb::EnrolReply Reply(pb::EnrolReply::Status status, const std::string& error = "") {
   pb::EnrolReply reply;
@@ -54,6 +57,33 @@ Records Parse(const std::vector<MetaStore::Entry>& entries) {
 bool IsGood(const Record& record, const pb::ControlState& state) {
   return record.enrolment.state() == pb::Enrolment::GOOD &&
          !FindById(state.revoked(), record.enrolment.id());
+}
+
+uint64_t IdOfEnrolment(const std::string& public_key) {
+  return KeyedHash(public_key, "enrolment") | 1;
+}
+
+// Every member has a copy of the records, so those of hosts that have long gone make room.
+void ForgetOldest(const Control& control, StateLog::Writes& writes) {
+  const uint64_t most =
+      std::min(kMostEnrolments, Registry::MostKeysFor(control.options().disk) / 4);
+  if (control.registry().Count(kPrefix) < most) return;
+  const pb::ControlState& state = control.state();
+  std::set<uint64_t> in_use;
+  for (const auto* tenures : {&state.roster(), &state.former()}) {
+    for (const pb::Tenure& tenure : *tenures) in_use.insert(tenure.enrolment());
+  }
+  for (const auto& refused : state.refused()) in_use.insert(refused.enrolment());
+  for (const Revoked& revoked : state.revoked()) in_use.insert(revoked.id());
+  Records records = Parse(control.registry().Read(kPrefix));
+  std::erase_if(records, [&](const Record& record) {
+    // Only its record ties a random id of 0.5.0 to its key.
+    const uint64_t id = record.enrolment.id();
+    return in_use.contains(id) || id != IdOfEnrolment(record.enrolment.public_key());
+  });
+  std::ranges::sort(records, {}, [](const Record& one) { return one.enrolment.enrolled_at(); });
+  records.resize(std::min(records.size(), kForgottenAtOnce));
+  for (const Record& record : records) writes.push_back({record.key});
 }
 
 // An enrolment that `revoke` may mean.
@@ -232,18 +262,19 @@ Registrar::Registrar(Loop& loop, Network& network, Control& control)
 
 void Registrar::Read(std::vector<std::string> prefixes, const Network::Respond& respond,
                      std::function<void(const Records&)> then) {
-  const auto take = [=](const auto& entries) {
-    if (!entries) return respond(TryAgain());
+  const auto take = [=, this](bool synced) {
+    if (!synced) return respond(TryAgain());
+    Records records;
+    for (const std::string& prefix : prefixes)
+      std::ranges::move(Parse(control_.registry().Read(prefix)), std::back_inserter(records));
     try {
-      then(Parse(*entries));
+      then(records);
     } catch (const Error& error) {
       respond(Pack(Reply(pb::EnrolReply::REFUSED, error.what())));
     }
   };
   if (!control_.reachable() || control_.stopped()) return respond(TryAgain());
-  control_.Sync([=, this](bool ok) {
-    ok ? ReadPrefixes(control_.meta(), prefixes, take) : respond(TryAgain());
-  });
+  control_.Sync(take);
 }
 
 void Registrar::Enrol(const pb::EnrolRequest& request, const std::string& vouched_by,
@@ -253,7 +284,8 @@ void Registrar::Enrol(const pb::EnrolRequest& request, const std::string& vouche
     throw Error("its --certs is of the set that is being replaced: give the new set's `enrol`");
   if (request.public_key().size() > kMaxKeyBytes) throw Error("the key is too long");
   Record own{request.host()};
-  own.enrolment.set_id(KeyedHash(request.public_key(), "enrolment") | 1);
+  own.enrolment.set_id(IdOfEnrolment(request.public_key()));
+  own.enrolment.set_enrolled_at(loop_.Wall());
   own.enrolment.set_public_key(request.public_key());
   own.enrolment.set_expiry(authority.expiry);
   StateLog::Writes writes;
@@ -264,6 +296,9 @@ void Registrar::Enrol(const pb::EnrolRequest& request, const std::string& vouche
     own.enrolment.set_expiry(std::max(own.enrolment.expiry(), record.enrolment.expiry()));
     if (record.name == own.name) {
       own.key = record.key;
+      // Or each start of a pod would change the state.
+      if (loop_.Wall() - record.enrolment.enrolled_at() < kDay)
+        own.enrolment.set_enrolled_at(record.enrolment.enrolled_at());
       if (record.enrolment.state() == pb::Enrolment::FREE)
         return respond(Pack(Reply(pb::EnrolReply::OK)));
     } else {
@@ -281,6 +316,7 @@ void Registrar::Enrol(const pb::EnrolRequest& request, const std::string& vouche
   const bool renews = !own.key.empty();
   Log("{} host {:?}", renews ? "renewing the certificate of" : "enrolling", request.host());
   if (!renews) own.key = fmt::format("{}/{}", PrefixOf(own.name), IdText(own.enrolment.id()));
+  if (!renews) ForgetOldest(control_, writes);
   writes.push_back({own.key, own.enrolment.SerializeAsString()});
   // Whoever still shows the key that this one replaces must hold up nothing.
   const auto replace = [renews, name = HashBytes(own.name)](Control::Edit& edit) {
@@ -293,8 +329,7 @@ void Registrar::Enrol(const pb::EnrolRequest& request, const std::string& vouche
   };
   control_.Update(replace, [=, this](bool ok) {
     if (!ok) return respond(TryAgain());
-    control_.meta().Run({.writes = writes},
-                        [=](const auto& outcome) { respond(outcome ? Pack(reply) : TryAgain()); });
+    control_.Register(writes, false, [=](bool done) { respond(done ? Pack(reply) : TryAgain()); });
   });
 }
 
@@ -305,9 +340,13 @@ void Registrar::Revoke(const pb::RevokeRequest& request, const Network::Respond&
     // One clock that is fast must not bring a certificate back.
     const Nanos past = std::min(loop_.Wall(), StartOf(control_.seal().sealed_before()));
     *reply = stitch::Revoke(request, records, past, edit.state);
+    edit.durable = true;
     return reply->status() == pb::EnrolReply::OK;
   };
-  control_.Update(revoke, [=](bool ok) { respond(ok ? Pack(*reply) : TryAgain()); });
+  control_.Update(revoke, [=](bool ok) {
+    respond(
+        Pack(ok ? *reply : Reply(pb::EnrolReply::RETRY, "etcd or most stitchers are unreachable")));
+  });
 }
 
 }  // namespace stitch

@@ -9,8 +9,6 @@ using Restores = google::protobuf::RepeatedPtrField<pb::Missing>;
 // Each takes 40 bytes in every change of the state. An older seal proves nothing.
 constexpr int kMostStarts = 128;
 constexpr int kMostRestores = 8;
-// A collector that hears a stitcher to its end misses no more seals than this.
-constexpr uint64_t kSealsMissed = 4;
 
 uint64_t SignatureOf(const pb::SignedSeal& seal, const pb::ControlState& state) {
   return KeyedHash(state.signing_key(), fmt::format("{} {} {} {} {}", state.cluster(), seal.start(),
@@ -33,16 +31,9 @@ int ForkOf(const pb::SignedSeal& seal, const pb::ControlState& state) {
   return fork;
 }
 
-// Whether the collector heard the cluster up to that start, and has run ever since.
-bool Lifts(const pb::Credentials& shown, const Start& start) {
-  const pb::SignedSeal& seal = shown.seal();
-  return start.kind() == Start::SUSPECTED && !start.lost_no_seal() && shown.seal_is_own() &&
-         seal.version() <= start.version() && seal.time() >= start.sealed_before() &&
-         seal.seal() <= start.seal() && start.seal() <= seal.seal() + kSealsMissed;
-}
-
 bool CanVouch(const pb::Member& member, const Start& start) {
-  return start.kind() == Start::SUSPECTED && member.folder_since() < start.version();
+  return start.kind() == Start::SUSPECTED && member.folder_since() < start.version() &&
+         std::ranges::count(start.vouchers(), member.id()) == 0;
 }
 
 void AddRestore(const Start& start, Restores& restores) {
@@ -64,6 +55,7 @@ void AddRestore(const Start& start, Restores& restores) {
 // No certificate from before that start is ever taken again.
 void EndEarlierEras(Start& start, pb::ControlState& state) {
   start.set_kind(Start::RESTORED);
+  start.clear_vouchers();
   auto& eras = *state.mutable_eras();
   eras.erase(eras.begin(), std::ranges::find(eras, start.id()));
   if (eras.empty()) eras.Add(start.id());
@@ -86,18 +78,30 @@ void NoteStart(pb::Member& member, bool on_copy, const pb::Seal& seal, Nanos now
   start.set_time(now);
   if (!on_copy) return;
   start.set_kind(Start::SUSPECTED);
-  member.set_folder_since(state.version());
+  member.set_folder_since(std::max(member.folder_since(), state.version()));
   if (state.eras().empty()) state.add_eras(0);
   state.add_eras(start.id());
 }
 
-bool VouchAsMember(NodeId node, pb::ControlState& state) {
+bool Settle(NodeId node, pb::ControlState& state) {
+  pb::Member* member = FindById(*state.mutable_members(), node);
+  if (!member || IsSettled(*member)) return false;
+  member->set_folder_since(state.version());
+  return true;
+}
+
+bool VouchAsMember(NodeId node, uint64_t watched_from, pb::ControlState& state) {
   const pb::Member* member = FindById(state.members(), node);
   bool changed = false;
   for (Start& start : *state.mutable_starts()) {
     if (!member || !CanVouch(*member, start)) continue;
-    start.set_kind(Start::PLAIN);
     changed = true;
+    start.add_vouchers(node);
+    // It takes half of the members to go on, and two to acknowledge a batch.
+    const int others = state.members_size() - start.vouchers_size();
+    if (watched_from > start.version() && others >= std::max(start.vouchers_size(), 2)) continue;
+    start.set_kind(Start::PLAIN);
+    start.clear_vouchers();
   }
   return changed;
 }
@@ -108,35 +112,30 @@ bool MayYetVouch(const pb::ControlState& state) {
   });
 }
 
-pb::SignedSeal SignSeal(const pb::ControlState& state, const pb::Seal& seal, Nanos now) {
+pb::SignedSeal SignSeal(const pb::ControlState& state, const pb::SealMark& seal, Nanos now) {
   pb::SignedSeal given;
   given.set_start(seal.start());
   given.set_seal(seal.number());
-  given.set_version(state.version());
+  given.set_version(seal.state_version());
   given.set_time(now);
   given.set_signature(SignatureOf(given, state));
   return given;
 }
 
-bool HasNews(const pb::Credentials& shown, const pb::ControlState& state) {
-  const int fork = ForkOf(shown.seal(), state);
-  const bool news = fork >= 0 ? state.starts(fork).kind() != Start::RESTORED
-                              : std::ranges::any_of(state.starts(), [&](const Start& start) {
-                                  return Lifts(shown, start);
-                                });
-  return news && shown.seal().signature() == SignatureOf(shown.seal(), state);
+bool IsSigned(const pb::SignedSeal& seal, const pb::ControlState& state) {
+  return seal.signature() == SignatureOf(seal, state);
 }
 
-bool Believe(const pb::Credentials& shown, pb::ControlState& state) {
-  if (!HasNews(shown, state)) return false;
-  if (const int fork = ForkOf(shown.seal(), state); fork >= 0) {
-    AddRestore(state.starts(fork), *state.mutable_restores());
-    EndEarlierEras(*state.mutable_starts(fork), state);
-    return true;
-  }
-  for (Start& start : *state.mutable_starts()) {
-    if (Lifts(shown, start)) start.set_lost_no_seal(true);
-  }
+bool HasNews(const pb::SignedSeal& seal, const pb::ControlState& state) {
+  const int fork = ForkOf(seal, state);
+  return fork >= 0 && state.starts(fork).kind() != Start::RESTORED && IsSigned(seal, state);
+}
+
+bool Believe(const pb::SignedSeal& seal, pb::ControlState& state) {
+  if (!HasNews(seal, state)) return false;
+  Start& fork = *state.mutable_starts(ForkOf(seal, state));
+  AddRestore(fork, *state.mutable_restores());
+  EndEarlierEras(fork, state);
   return true;
 }
 
@@ -150,7 +149,7 @@ bool MissedRestore(const pb::Member& member, const pb::ControlState& state) {
 Restores ListRestores(const pb::ControlState& state) {
   Restores restores = state.restores();
   for (const Start& start : state.starts()) {
-    if (start.kind() == Start::SUSPECTED && !start.lost_no_seal()) AddRestore(start, restores);
+    if (start.kind() == Start::SUSPECTED) AddRestore(start, restores);
   }
   return restores;
 }

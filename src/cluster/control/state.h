@@ -37,6 +37,11 @@ void EraseIf(Entries& entries, Predicate erase) {
   entries.erase(std::remove_if(entries.begin(), entries.end(), erase), entries.end());
 }
 
+// Whether the cluster has never taken a stream, and so has no data: see founding.h.
+inline bool IsBlank(const pb::ControlState& state) {
+  return state.roster().empty() && state.former().empty() && state.departed_events() == 0;
+}
+
 // Empty if `node` is not a member.
 std::string AddressOf(const pb::ControlState& state, NodeId node);
 // Of every member.

@@ -7,6 +7,7 @@
 #include "base/core/compress.h"
 #include "base/core/error.h"
 #include "cluster/control/life.h"
+#include "cluster/control/registry.h"
 
 namespace stitch {
 namespace {
@@ -85,6 +86,7 @@ bool StateLog::Catch(const std::vector<MetaStore::Entry>& entries, uint64_t vers
   }
   hash_ = hash;
   just_left_.clear();
+  just_registered_.clear();
   if (whole) Load(entries);
   for (pb::StateChange& change : changes) Apply(std::move(change));
   if (state_.version() != version) throw Error("its state lacks version {}", version);
@@ -142,6 +144,10 @@ void StateLog::Apply(pb::StateChange change) {
     EraseIf(*state_.mutable_roster(), [&](const auto& t) { return leaving.contains(t.id()); });
   }
   for (const TenureId id : change.stored()) unstored_.erase(id);
+  for (const pb::StateChange::Write& write : change.registry()) {
+    just_registered_.push_back({write.key()});
+    if (write.has_value()) just_registered_.back().value = write.value();
+  }
   pb::ControlState& head = *change.mutable_head();
   head.mutable_roster()->Swap(state_.mutable_roster());
   head.mutable_former()->Swap(state_.mutable_former());
@@ -157,6 +163,12 @@ void StateLog::Store(pb::ControlState next, Writes& writes) const {
   if (first) writes.push_back({std::string(kFormatKey), FormatValue(next)});
   pb::StateChange change;
   ListChanges(first ? pb::ControlState::default_instance() : state_, next, change);
+  for (const auto& [key, value] : writes) {
+    if (!Registry::Owns(key)) continue;
+    pb::StateChange::Write& listed = *change.add_registry();
+    listed.set_key(key);
+    if (value) listed.set_value(*value);
+  }
 
   // The keys that have waited longest go first, since they keep old changes alive.
   std::map<TenureId, uint64_t> unstored = unstored_;

@@ -23,6 +23,8 @@ class StateLog {
   const pb::ControlState& state() const { return state_; }
   // The tenures that the last Catch took off the roster, as they last were on it.
   const std::vector<pb::Tenure>& just_left() const { return just_left_; }
+  // The writes to the registry that came with the changes of the last Catch, in order.
+  const Writes& just_registered() const { return just_registered_; }
   // Whether some tenure's own key is behind, so that even an empty change would be of use.
   bool has_unstored() const { return !unstored_.empty(); }
 
@@ -34,7 +36,8 @@ class StateLog {
   // cannot be read.
   bool Catch(const std::vector<MetaStore::Entry>& entries, uint64_t version, bool whole);
 
-  // Adds the writes that make `next` the following version, up to a transaction's limit.
+  // Adds the writes that make `next` the following version, up to a transaction's limit. Those
+  // to the registry must be among them already.
   void Store(pb::ControlState next, Writes& writes) const;
 
   // All the keys of a store that has that state, and no earlier change.
@@ -46,6 +49,7 @@ class StateLog {
 
   pb::ControlState state_;
   std::vector<pb::Tenure> just_left_;
+  Writes just_registered_;
   // For each tenure whose key is behind, the first version that it lacks.
   std::map<TenureId, uint64_t> unstored_;
   uint64_t hash_ = 0;         // Of the latest change.

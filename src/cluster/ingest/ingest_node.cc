@@ -6,6 +6,7 @@
 #include "cluster/control/identity.h"
 #include "cluster/control/status.h"
 #include "cluster/control/zones.h"
+#include "cluster/store/file_names.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -22,7 +23,7 @@ constexpr Nanos kReportPoll = 20 * kMillisecond;
 
 }  // namespace
 
-IngestNode::IngestNode(Loop& loop, LimitedDisk& disk, Network& network, MetaStore& meta,
+IngestNode::IngestNode(Loop& loop, LimitedDisk& disk, ClusterNetwork& network, MetaStore& meta,
                        Budget& budget, const NodeOptions& options, Task ready)
     : loop_(loop),
       disk_(disk),
@@ -32,7 +33,7 @@ IngestNode::IngestNode(Loop& loop, LimitedDisk& disk, Network& network, MetaStor
       control_(loop, disk, meta, options),
       peers_(loop, network, control_, keeper_,
              {[this](pb::Beat& beat) { Describe(beat); }, [this] { Notify(); }}),
-      membership_(loop, network, control_, peers_, options),
+      membership_(loop, network, control_, peers_, rebuilder_, options),
       planner_(loop, control_, peers_),
       newcomers_(loop, gate_, control_, peers_),
       heard_(loop, disk, gate_, control_, peers_, planner_.patience(), newcomers_),
@@ -41,6 +42,9 @@ IngestNode::IngestNode(Loop& loop, LimitedDisk& disk, Network& network, MetaStor
       ingest_(loop, disk, gate_, control_, peers_, budget, options, [this] { Notify(); }) {
   control_.OnState([this] { Notify(); });
   control_.OnSeal([this] { Notify(); });
+  network.Introduce([this] { return AddressesOf(state()); },
+                    [this] { return founding_.AwaitsRebuild(); });
+  network.OnStrangersCall([this](std::string_view method) { founding_.NoteStranger(method); });
   Serve<pb::StatusRequest>(network, kStatusMethod, [this](auto request, auto, auto respond) {
     if (request.forwarded()) {
       return respond(informed_ && peers_.IsWatcher(self()) ? Pack(Status()) : Message{});
@@ -67,6 +71,7 @@ void IngestNode::Boot(Disk& disk, Task ready) {
         start->identity = *found;
         start->history = HistoryFile::Load(disk);
       } else {
+        disk.Remove(kHistoryFile);  // See RemoveIdentity.
         SaveIdentity(disk, start->identity);
       }
       start->copied = IsCopiedFolder(disk);
@@ -89,6 +94,7 @@ void IngestNode::Boot(Disk& disk, Task ready) {
     ready_ = true;
     ingest_.Start(membership_.incarnation());
     peers_.Start(membership_.incarnation());
+    quorum_.Start();
     planner_.Start();
     newcomers_.Start();
     heard_.Start();
@@ -102,6 +108,17 @@ void IngestNode::Boot(Disk& disk, Task ready) {
     if (!start->error.empty()) return control_.Stop(true, start->error);
     control_.Start(start->identity, std::exchange(start->history, {}));
     membership_.Join(start->copied, serve);
+  });
+}
+
+void IngestNode::Transact(MetaStore::Transaction transaction, MetaStore::Finished done) {
+  if (!control_.reachable()) return loop_.Post([done] { done(std::nullopt); });
+  if (transaction.writes.empty() || !Registry::Owns(transaction.writes[0].key))
+    return control_.meta().Run(std::move(transaction), std::move(done));
+  // A rebuild may bring back an earlier value, but must not lose the key.
+  const bool is_new = !control_.registry().keys().contains(transaction.writes[0].key);
+  control_.Register(std::move(transaction.writes), is_new, [done](bool ok) {
+    done(ok ? std::optional(MetaStore::Outcome{.applied = true}) : std::nullopt);
   });
 }
 
@@ -203,7 +220,8 @@ bool IngestNode::MissesMost() const {
 }
 
 bool IngestNode::CutOff() const {
-  return control_.unconfirmed() || (!control_.reachable() && MissesMost());
+  return control_.unconfirmed() || (!control_.reachable() && MissesMost()) ||
+         founding_.AwaitsRebuild() || quorum_.IsContradicted();
 }
 
 bool IngestNode::LeftOut() const {
@@ -215,6 +233,7 @@ bool IngestNode::LeftOut() const {
 
 void IngestNode::Describe(pb::Beat& beat) const {
   ingest_.Describe(beat);
+  beat.set_has_quorum(quorum_.Holds());
   if (!ingest_.CopiesSpentBatches()) {
     const ResultsHealth health = results_health_();
     beat.set_whole_in(health.whole_in.value_or(0));

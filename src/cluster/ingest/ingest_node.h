@@ -7,11 +7,14 @@
 #include "cluster/control/host_gate.h"
 #include "cluster/control/membership.h"
 #include "cluster/control/planner.h"
+#include "cluster/control/quorum.h"
 #include "cluster/control/rebuilder.h"
 #include "cluster/control/registrar.h"
+#include "cluster/control/store_finder.h"
 #include "cluster/control/time_service.h"
 #include "cluster/control/view.h"
 #include "cluster/ingest/ingest_plane.h"
+#include "trace/protocol/cluster_network.h"
 
 namespace stitch {
 
@@ -20,11 +23,12 @@ namespace stitch {
 class IngestNode : public ClusterView {
  public:
   // `ready` is called once the view is valid.
-  IngestNode(Loop& loop, LimitedDisk& disk, Network& network, MetaStore& meta, Budget& budget,
-             const NodeOptions& options, Task ready);
+  IngestNode(Loop& loop, LimitedDisk& disk, ClusterNetwork& network, MetaStore& meta,
+             Budget& budget, const NodeOptions& options, Task ready);
 
   bool ready() const { return ready_ && !control_.stopped(); }
-  bool has_meta_store() const { return control_.reachable(); }
+  // For keys other than the state's. Writes to the registry must come alone.
+  void Transact(MetaStore::Transaction transaction, MetaStore::Finished done);
   // The data folder knows it before the meta store answers. 0 for a new folder until then.
   uint64_t cluster() const { return control_.seen().cluster(); }
   // Whether it has heard enough since its start for Status not to go back behind earlier answers.
@@ -107,12 +111,18 @@ class IngestNode : public ClusterView {
   Control control_;
   SealKeeper keeper_{loop_, network_, control_};
   Rebuilder rebuilder_{loop_, network_, control_};
+  StoreFinder store_finder_{loop_, network_, control_};
+  Founding founding_{loop_, control_};
   // For all that serves collectors.
-  HostGate gate_{network_, control_,
+  HostGate gate_{network_,
+                 control_,
+                 founding_,
                  [this] { return ready_ ? std::optional(Now()) : std::nullopt; },
-                 [this](const auto& caller) { heard_.NoteRefused(caller); }};
+                 [this](const auto& caller) { heard_.NoteRefused(caller); },
+                 [this](const auto& shown) { quorum_.NoteCollector(shown); }};
   Registrar registrar_{loop_, network_, control_};
   Peers peers_;
+  mutable Quorum quorum_{loop_, control_, peers_};
   Membership membership_;
   Planner planner_;
   Newcomers newcomers_;

@@ -130,6 +130,7 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
                  Property(&pb::Missing::from, AllOf(Le(from), Gt(from - 2 * kSecond))),
                  Property(&pb::Missing::to, AllOf(Ge(to - kDelay), Lt(to + 2 * kSecond))));
   }
+  static auto IsRestore() { return ::testing::Property(&pb::Missing::reason, "restore"); }
   struct Backup {
     std::deque<sim::FakeDisk> disks;
     MetaTable etcd;
@@ -765,8 +766,75 @@ TEST_P(Losses, ACollectorThatRunsThroughARestoreLetsNoRevokedHostIn) {
   Restore(BackUp());
   rig_.world.RunFor(3 * kSecond);
   Conclude();
-  EXPECT_EQ(status_.missing_size(), 0);
+  EXPECT_THAT(status_.missing(), ElementsAre(IsRestore()));
   EXPECT_FALSE(AdmitsEra(era, rig_.state()));
+}
+
+// With every other seed there are four, which start first.
+TEST_P(Losses, OfARestoreAreNotDeniedByStitchersWithEmptyFolders) {
+  Conclude();
+  host_.Kill();
+  const uint64_t era = CurrentEra(rig_.state());
+  Restore(BackUp());
+  for (int i = 0; i < 3; ++i) rig_.node(i).Kill();
+  for (uint64_t i = 0; i <= GetParam() % 2 * 3; ++i) rig_.AddNode();
+  rig_.world.RunFor(10 * kSecond);
+  for (int i = 0; i < 3; ++i) {
+    rig_.node(i).Restart();
+    rig_.world.RunFor(3 * kSecond);
+  }
+  Conclude();
+  EXPECT_THAT(status_.missing(), ElementsAre(IsRestore()));
+  EXPECT_FALSE(AdmitsEra(era, rig_.state()));
+}
+
+// It has been down since the copy was made, so its own folder is as old as the copies.
+TEST_P(Losses, OfARestoreAreNotDeniedByAStitcherThatMissedTheLostTime) {
+  Conclude();
+  host_.Kill();
+  rig_.node(2).Kill();
+  Backup backup = BackUp();
+  const Nanos born = rig_.node(2).disk().made_at;
+  Conclude();
+  host_.Kill();
+  host_.ReplaceDisk(sim::FakeDisk(rig_.world));
+  Restore(backup);
+  rig_.node(2).disk().made_at = born;
+  Conclude();
+  EXPECT_THAT(status_.missing(), ElementsAre(IsRestore()));
+}
+
+// From snapshots of whole disks, and no collector is left.
+TEST_P(Losses, OfARestoreAreShownByAStitcherThatWasNotPutBack) {
+  Conclude();
+  host_.Kill();
+  const Backup backup = BackUp();
+  Conclude();
+  host_.Kill();
+  host_.ReplaceDisk(sim::FakeDisk(rig_.world));
+  for (int i = 0; i < 3; ++i) rig_.node(i).Kill();
+  rig_.world.etcd = backup.etcd;
+  for (int i = 0; i < 2; ++i) {
+    const Nanos born = rig_.node(i).disk().made_at;
+    rig_.node(i).ReplaceDisk(backup.disks[i]);
+    rig_.node(i).disk().made_at = born;
+    rig_.node(i).Restart();
+  }
+  Conclude();
+  ASSERT_THAT(status_.missing(), ::testing::IsEmpty());
+  rig_.node(2).Restart();
+  rig_.world.RunFor(5 * kSecond);
+  EXPECT_EQ(ListRestores(rig_.state()).size(), 1);
+}
+
+TEST_P(Losses, AFolderThatIsMovedWhileAnotherStitcherIsDownIsNoRestore) {
+  Start(host_);
+  rig_.node(2).Kill();
+  rig_.world.RunFor(8 * kSecond);
+  rig_.node(1).ReplaceDisk(rig_.node(1).disk());
+  rig_.node(1).Restart();
+  Conclude();
+  EXPECT_EQ(status_.missing_size(), 0);
 }
 
 // Its spool moves to the new name, with every other seed after the cluster has heard nothing of it.

@@ -224,7 +224,15 @@ TEST(Roster, AHostWhoseBatchesMakeNoProgressIsRetiredLikeASilentOne) {
     ++header.sequence;
   }
   const TenureId first = rig.TenureOf(0).id();
-  rig.world.RunFor(7 * kSecond);
+  // Its silence begins with the last batch that reaches a new window, or that is turned away.
+  const auto silence = [&] {
+    const pb::ClusterStatus status = rig.IngestOf(rig.OwnerOf(0))->Status();
+    return std::ranges::find(status.hosts(), "host0", &pb::ClusterStatus::Host::host)->silent_for();
+  };
+  rig.world.RunFor(5 * kSecond);
+  EXPECT_EQ(OutcomeOf(rig.tenures[first]), pb::NOT_ENDED);
+  ASSERT_GT(silence(), 0);
+  rig.world.RunFor(7 * kSecond - silence());
   EXPECT_EQ(OutcomeOf(rig.tenures[first]), pb::SILENT);
   EXPECT_GT(rig.Counters(rig.OwnerOf(0)).batches(), 40);
 }

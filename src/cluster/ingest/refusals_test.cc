@@ -295,7 +295,7 @@ TEST_F(TurnedAway, AHostThatIsRevokedAgainAfterARestoreIsNotAwaited) {
   EXPECT_TRUE(SealKeepsUp());
 }
 
-// Of three stitchers, the first has started anew, and has one host.
+// Of three stitchers, the first has started anew without etcd, and has one host.
 class Rebuilt : public TurnedAway {
  protected:
   Rebuilt() : TurnedAway(3) {}
@@ -306,7 +306,9 @@ class Rebuilt : public TurnedAway {
     for (int i = 0; i < rig_.nodes(); ++i) rig_.node(i).Kill();
     rig_.world.etcd = {};
     rig_.node(0).ReplaceDisk(sim::FakeDisk(rig_.world));
-    rig_.node(0).Restart();
+    NodeOptions alone = Signing();
+    alone.lone = true;
+    rig_.Start(rig_.node(0), alone);
     StartOther();
     began_ = Now();
     Run(30 * kSecond);

@@ -43,9 +43,7 @@ struct Rig::Program {
         budget(options.memory, options.disk),
         disk(process.disk(), options.disk, options.overflow_bytes),
         network(process, [this] { return ingest.cluster(); }),
-        ingest(process, disk, network, process, budget, options, [] {}) {
-    network.Introduce([this] { return AddressesOf(ingest.state()); });
-  }
+        ingest(process, disk, network, process, budget, options, [] {}) {}
 
   NodeOptions options;
   Budget budget;

@@ -94,7 +94,9 @@ TEST(Trap4, AHighMarkOutlivesItsData) {
     rig.node(i).Restart();
   }
   rig.world.RunUntil([&] { return rig.Whole(); }, 10 * kSecond);
-  rig.world.RunFor(250 * kMillisecond);  // For the beat with which they agree on the time.
+  // It has no time until a beat has come through, which may be the second or the third.
+  while (rig.Ask<pb::ClockReply>(rig.node(0), kClockMethod, pb::ClockRequest()).now() == 0)
+    ASSERT_LT(rig.world.now(), 60 * kSecond);
   const auto reply = rig.Ask<pb::OpenReply>(rig.node(0), kOpenMethod, rig.OpenRequestOf(0));
   ASSERT_EQ(reply.status(), pb::OpenReply::OK) << reply.error();
   EXPECT_EQ(reply.streams(0).owner(), "");

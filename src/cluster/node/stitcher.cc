@@ -17,7 +17,6 @@ struct Stitcher::Planes {
         ingest(loop, disk, network, meta, budget, options, [this] { Start(); }),
         results(loop, disk, network, meta, ingest, budget, options) {
     options.describe_sealing = [this](pb::Sealing& sealing) { sealing = results.sealing(); };
-    network.Introduce([this] { return AddressesOf(ingest.state()); });
   }
 
   void Start() {
@@ -49,7 +48,9 @@ bool Stitcher::ready() const {
          !planes_->ingest.LeftOut();
 }
 
-bool Stitcher::has_meta_store() const { return planes_->ingest.has_meta_store(); }
+void Stitcher::Transact(MetaStore::Transaction transaction, MetaStore::Finished done) {
+  planes_->ingest.Transact(std::move(transaction), std::move(done));
+}
 
 Disk& Stitcher::disk() const { return planes_->disk; }
 

@@ -19,8 +19,10 @@ class Stitcher {
   ~Stitcher();
 
   bool ready() const;
-  bool has_meta_store() const;  // It answers, and is this cluster's.
-  Disk& disk() const;           // The data folder, within --disk. Any thread may use it.
+  // For the keys of other parts. The outcome is unknown unless the store answers, and is this
+  // cluster's.
+  void Transact(MetaStore::Transaction transaction, MetaStore::Finished done);
+  Disk& disk() const;  // The data folder, within --disk. Any thread may use it.
   ClusterId cluster() const;
   std::vector<std::string> members() const;  // Their addresses.
   std::string secret() const;                // Collectors key their ids with it.

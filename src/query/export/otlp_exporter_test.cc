@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/runtime/meta_keys.h"
 #include "base/runtime/meta_table.h"
 #include "query/answers/results.h"
 #include "query/answers/typed_range.h"
@@ -238,6 +239,24 @@ TEST_F(Export, FollowersThatAreStoppedAtRandomSendEveryWindowBetweenThem) {
   follow("another", "a", 1);
   EXPECT_TRUE(lists.empty()) << "it begins at the present";
   std::filesystem::remove_all(places);
+}
+
+TEST_F(Export, AFollowerOnANewMachineSkipsNothingAfterEtcdIsRebuilt) {
+  const auto go_on = [&, rounds = 0](Nanos) mutable {
+    newest = stored_before += kSecond;
+    return ++rounds == 100;
+  };
+  Run(true, go_on);
+  const Nanos stopped = stored_before - kSecond;
+  std::erase_if(etcd[cluster_id].entries,
+                [](const auto& entry) { return !entry.first.starts_with(kKeptPlacePrefix); });
+  newest = stored_before += 300 * kSecond;
+  lists.clear();
+  Run(true, [](Nanos) { return true; });
+  const Nanos resumed =
+      StartOf(ParseRange("range", lists.at(0).parameters["range"], kEnd, {}).begin);
+  EXPECT_LE(resumed, stopped);
+  EXPECT_GE(resumed, stopped - 60 * kSecond);
 }
 
 TEST_F(Export, AnotherTenantsFollowerSendsAllOfItsRange) {

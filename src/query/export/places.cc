@@ -1,16 +1,18 @@
 #include "query/export/places.h"
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "base/core/number.h"
+#include "base/runtime/meta_keys.h"
 
 namespace stitch {
 namespace {
 
-constexpr const char* kPrefix = "stitch/exports/";
+constexpr Nanos kDurablePeriod = 60 * kSecond;
 constexpr size_t kMostPlaces = 1000;
-constexpr size_t kDeletedAtOnce = 50;
+constexpr size_t kDeletedAtOnce = 40;
 constexpr Nanos kDay = 86400 * kSecond;
 // A follower that has stood still for longer is no hint to where a new one should begin.
 constexpr Nanos kHintsFor = 7 * kDay;
@@ -32,6 +34,18 @@ std::pair<Window, Nanos> PlaceIn(const MetaStore::Entry& entry) {
   return place;
 }
 
+// By the key less its prefix. A follower only moves forward.
+auto LatestPlaces(const MetaStore::Outcome& read) {
+  std::map<std::string, std::pair<Window, Nanos>> places;
+  for (const MetaStore::Entry& entry : read.entries) {
+    const std::string_view prefix =
+        entry.key.starts_with(kPlacePrefix) ? kPlacePrefix : kKeptPlacePrefix;
+    auto& place = places[entry.key.substr(prefix.size())];
+    place = std::max(place, PlaceIn(entry));
+  }
+  return places;
+}
+
 }  // namespace
 
 MetaStore::Outcome Places::Run(MetaStore::Transaction transaction) {
@@ -43,36 +57,46 @@ MetaStore::Outcome Places::Run(MetaStore::Transaction transaction) {
 
 Page Places::Ask(const Question& question) {
   if (question.name != "place") return others_.Ask(question);
-  const auto errand = fmt::format("{}{:016x}/", kPrefix, NumberOf<uint64_t>(question, "errand"));
+  const auto errand = fmt::format("{:016x}/", NumberOf<uint64_t>(question, "errand"));
   const auto own = fmt::format("{}{:016x}", errand, NumberOf<uint64_t>(question, "id"));
   if (question.parameters.contains("next")) {
     Write(own, NumberOf<Window>(question, "next"));
     return {};
   }
   nlohmann::json answer{{"next", nullptr}, {"earliest", nullptr}};
-  for (const MetaStore::Entry& entry : Run({.reads = {errand}}).entries) {
-    const auto [next, written] = PlaceIn(entry);
-    if (entry.key == own) answer["next"] = next;
+  for (const auto& [name, place] :
+       LatestPlaces(Run({.reads = {kPlacePrefix + errand, kKeptPlacePrefix + errand}}))) {
+    const auto [next, written] = place;
+    if (name == own) answer["next"] = next;
     if (now_() - written < kHintsFor && (answer["earliest"].is_null() || next < answer["earliest"]))
       answer["earliest"] = next;
   }
   return {answer.dump()};
 }
 
-void Places::Write(const std::string& key, Window next) {
-  MetaStore::Transaction write{.writes = {{key, fmt::format("{} {}", next, now_())}}};
+void Places::Write(const std::string& name, Window next) {
+  const std::string value = fmt::format("{} {}", next, now_());
+  MetaStore::Transaction write{.writes = {{kPlacePrefix + name, value}}};
+  MetaStore::Transaction durable{.writes = {{kKeptPlacePrefix + name, value}}};
+  const auto known = Run({.reads = {kPlacePrefix + name, kKeptPlacePrefix + name}}).entries;
   // A new follower takes the room of those that are long gone.
-  if (Run({.reads = {key}}).entries.empty()) {
+  if (known.empty()) {
     size_t kept = 0;
-    for (const MetaStore::Entry& entry : Run({.reads = {kPrefix}}).entries) {
-      const bool gone = now_() - PlaceIn(entry).second > kKeptFor;
-      if (gone && write.writes.size() <= kDeletedAtOnce) write.writes.push_back({entry.key});
+    for (const auto& [other, place] :
+         LatestPlaces(Run({.reads = {kPlacePrefix, kKeptPlacePrefix}}))) {
+      const bool gone = now_() - place.second > kKeptFor;
       kept += !gone;
+      if (!gone || write.writes.size() > kDeletedAtOnce) continue;
+      write.writes.push_back({kPlacePrefix + other});
+      durable.writes.push_back({kKeptPlacePrefix + other});
     }
     if (kept >= kMostPlaces)
       throw NotFound("the cluster keeps the places of {} followers already", kMostPlaces);
   }
   Run(std::move(write));
+  const auto copy = std::ranges::find(known, kKeptPlacePrefix + name, &MetaStore::Entry::key);
+  if (copy == known.end() || std::abs(now_() - PlaceIn(*copy).second) >= kDurablePeriod)
+    Run(std::move(durable));
 }
 
 }  // namespace stitch

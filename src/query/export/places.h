@@ -1,4 +1,8 @@
 // A stitcher's end of ResumePoint: the meta store has how far each follower has sent.
+//
+// A place has two keys. One moves with each step. The other follows once a minute, and is in the
+// stitchers' registry, so that it outlives the store: a follower then repeats spans, and skips
+// none.
 #pragma once
 
 #include "base/runtime/runtime.h"
@@ -22,7 +26,7 @@ class Places : public Answerer {
 
  private:
   MetaStore::Outcome Run(MetaStore::Transaction transaction);
-  void Write(const std::string& key, Window next);
+  void Write(const std::string& name, Window next);
 
   Answerer& others_;
   const Store store_;

@@ -264,12 +264,10 @@ int RunStitcher(Flags flags) {
   IsolatedAnswerer process(*loop, peers, std::move(apart));
   Dispatcher fresh(accounts, process);
   const auto store = [&](MetaStore::Transaction transaction) {
-    if (!loop->Get([&] { return node->has_meta_store(); }))
-      return std::optional<MetaStore::Outcome>();
     const auto outcome = std::make_shared<std::promise<std::optional<MetaStore::Outcome>>>();
     auto future = outcome->get_future();
     loop->Post([&, outcome] {
-      meta->Run(std::move(transaction), [outcome](auto found) { outcome->set_value(found); });
+      node->Transact(std::move(transaction), [outcome](auto found) { outcome->set_value(found); });
     });
     return future.get();
   };

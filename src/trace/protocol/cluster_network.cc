@@ -63,7 +63,7 @@ void ClusterNetwork::Tell(const std::string& address, Lane lane, std::string_vie
 }
 
 void ClusterNetwork::Handle(std::string_view method, Handler handler) {
-  network_.Handle(method, [this, must_name = IsBetweenStitchers(method),
+  network_.Handle(method, [this, name = std::string(method), must_name = IsBetweenStitchers(method),
                            opens = method == kOpenMethod, appends = method == kAppendMethod,
                            handler = std::move(handler)](Message request, Respond respond) {
     const std::optional<ClusterId> theirs = TakeStamp(request);
@@ -73,6 +73,7 @@ void ClusterNetwork::Handle(std::string_view method, Handler handler) {
       // No reply at all, since an empty one passes for success in some methods.
       if (!must_name) handler(std::move(request), std::move(respond));
     } else if (*theirs != cluster_()) {
+      on_strangers_call_(name);
       respond(Stamped({}, cluster_()));
     } else {
       handler(std::move(request), [cluster = *theirs, respond = std::move(respond)](Message reply) {
@@ -82,12 +83,14 @@ void ClusterNetwork::Handle(std::string_view method, Handler handler) {
   });
 }
 
-void ClusterNetwork::Introduce(std::function<std::vector<std::string>()> members) {
-  network_.Handle(kClusterMethod, [this, members](const Message&, const Respond& respond) {
+void ClusterNetwork::Introduce(std::function<std::vector<std::string>()> members,
+                               std::function<bool()> awaits_rebuild) {
+  network_.Handle(kClusterMethod, [=, this](const Message&, const Respond& respond) {
     pb::ClusterReply reply;
     reply.set_cluster(cluster_());
     for (const std::string& address : members()) reply.add_addresses(address);
     reply.set_members(reply.addresses_size());
+    reply.set_awaits_rebuild(awaits_rebuild());
     respond(Pack(reply));
   });
 }

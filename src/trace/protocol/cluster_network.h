@@ -32,12 +32,19 @@ class ClusterNetwork final : public Network {
   // Readers and operators need not name a cluster. Stitchers and collectors must.
   void Handle(std::string_view method, Handler handler) override;
   // Tells whoever asks which cluster this is, and its members' addresses.
-  void Introduce(std::function<std::vector<std::string>()> members);
+  void Introduce(
+      std::function<std::vector<std::string>()> members,
+      std::function<bool()> awaits_rebuild = [] { return false; });
+  // `heard` is told the method of each call that names another cluster.
+  void OnStrangersCall(std::function<void(std::string_view method)> heard) {
+    on_strangers_call_ = std::move(heard);
+  }
 
  private:
   Network& network_;
   const std::function<ClusterId()> cluster_;
   const OnStranger on_stranger_;
+  std::function<void(std::string_view)> on_strangers_call_ = [](std::string_view) {};
 };
 
 }  // namespace stitch

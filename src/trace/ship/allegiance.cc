@@ -106,6 +106,7 @@ void Allegiance::CallRoll() {
         presence.addresses.insert(address);
         presence.seeds += seeds_.count(address);
         presence.members = std::max(presence.members, reply.members());
+        presence.awaits_rebuild |= reply.awaits_rebuild();
         presence.claims_ours |= std::ranges::any_of(
             reply.addresses(), [this](const std::string& at) { return addresses_.contains(at); });
         if (cluster_ == 0 && HasMostSeeds(presence)) Join(reply.cluster(), presence);
@@ -188,6 +189,9 @@ void Allegiance::Forewarn(const Presence& other) {
   pb::ExpectRequest request;
   request.set_stream(HashBytes(host_, cluster_));  // The same after a restart.
   request.set_age(INT64_MAX);
+  // Not if the seeds have been changed to name another cluster.
+  if (other.claims_ours || AnswersInOurPlace(other) || !HasMostSeeds(other))
+    request.set_members(members_);
   for (const std::string& address : other.addresses)
     network_.Tell(address, Lane::kControl, kExpectMethod, Pack(request), kTimeout);
 }
@@ -202,7 +206,7 @@ bool Allegiance::Succeeds(const Presence& other, const Roll& roll) const {
   if (const auto ours = roll.find(cluster_); ours != roll.end()) {
     return tentative_ && HasMostSeeds(other) && other.members > ours->second.members;
   }
-  if (other.seeds == 0) return false;
+  if (other.seeds == 0 || other.awaits_rebuild) return false;
   return (HasMostSeeds(other) && other.claims_ours && 2 * other.members > members_) ||
          loop_.Steady() - usurped_since_.value_or(loop_.Steady()) >= kPatience;
 }

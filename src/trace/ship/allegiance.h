@@ -47,7 +47,8 @@ class Allegiance final : public Network {
     std::set<std::string> addresses;
     size_t seeds = 0;  // Of those addresses.
     uint32_t members = 0;
-    bool claims_ours = false;  // It advertises an address at which our cluster has answered.
+    bool claims_ours = false;     // It advertises an address at which our cluster has answered.
+    bool awaits_rebuild = false;  // As in ClusterReply.
   };
   using Roll = std::map<ClusterId, Presence>;
 

@@ -3,6 +3,13 @@
 #include "trace/protocol/rpc.h"
 
 namespace stitch {
+namespace {
+
+bool IsLater(const pb::SignedSeal& seal, const pb::SignedSeal& other) {
+  return seal.version() > other.version() && seal.seal() >= other.seal();
+}
+
+}  // namespace
 
 HostNetwork::HostNetwork(Network& network, const std::string& key, const pb::SignedSeal& seal)
     : network_(network) {
@@ -21,7 +28,8 @@ void HostNetwork::Call(const std::string& address, Lane lane, std::string_view m
                 [this, shown = seal().signature(), done = std::move(done)](auto reply) {
                   // The stitcher has only found its seal to be no earlier than the one it saw.
                   const auto given = Unpack<pb::Credentials>(reply);
-                  if (given && given->has_seal() && shown == seal().signature()) {
+                  if (given && given->has_seal() &&
+                      (shown == seal().signature() || IsLater(given->seal(), seal()))) {
                     *credentials_.mutable_seal() = given->seal();
                     credentials_.set_seal_is_own(true);
                   }

@@ -1,0 +1,50 @@
+# Who may go on from what etcd has
+
+Three bugs had one cause: a stitcher took its own ignorance for evidence. An empty folder founded a cluster, or vouched for a restore. Half of the members went on from an etcd that had lost what the other half did.
+
+## An empty folder in an empty etcd
+
+A first start and a lost machine look the same to it, and the survivors may be away for any time.
+
+| Option | Verdict |
+|---|---|
+| Wait a few seconds before founding | Fails when the survivors are slower |
+| A flag for the first start | Every install needs a new step, and a flag that is left on is the same bug |
+| Found at once, and give way later (chosen) | Safe while the new cluster is *blank*: it has taken no stream |
+
+So the survivors rebuild over a blank cluster as over an empty etcd, and its members start again as new ones. The rest keeps it blank. Collectors used to go over to any cluster that had answered in their own one's place for 60 s. They now tell it how many members theirs had, and it turns every stream and question away while it has at most half as many. It does the same while the old stitchers call.
+
+With two members, or two zones, the survivors are only half. They may rebuild once the others' addresses are seen to have empty folders, since there is then nobody left to hear.
+
+**What is left.** If no old stitcher or collector calls, nothing shows that there was a cluster. The new one then answers that it has no data, and a new collector or a replay ends its blankness. Both clusters then have data, and the old stitchers stop with their folders intact.
+
+## New addresses
+
+No member can register while etcd is in ruins, so none learned where the others had gone. Each now leaves its address in the ruins, under a key that the rebuild deletes.
+
+## Halves
+
+The first idea was to let collectors decide, since each acknowledgement comes with a signed seal. That works in one direction only: a collector can show that the other half went on. To show that it did not, *every* collector must be heard, and in a real loss of a zone half of them are dead. A majority of the collectors would do only if the first half had to ask as many, which fails for the same reason.
+
+| Option | Verdict |
+|---|---|
+| Always demand a majority | Two zones no longer outlive one |
+| Collectors alone | The same, whenever the zone takes hosts with it |
+| Let only the half with the lowest id go on | Safe, but only one of the two zones may be lost |
+| A lease: the half that goes on first waits for longer than the other may miss etcd | Safe with no gap. But each takeover of half then takes 7 s in place of 1 s |
+| A half goes on if etcd has answered it throughout, or every collector agrees (chosen) | See below |
+
+To go on alone, a half must first mark the other down in etcd. A half that has kept reading would have seen that, and then sees the loss. So the question arises only after a restart, or a break of over 6 s, which is longer than etcd's election. Then the half needs a majority, all collectors, or `drain --force`. The usual loss of a zone costs nothing.
+
+**What is left** is the gap that the lease would close. Within 6 s one half must go on and die, and etcd must be put back, while the other half runs and cannot reach it. And no collector that the first half served may reach the second.
+
+A seal was signed when a call arrived, so an acknowledgement could come with a seal from before it. It is now signed with the reply.
+
+## Who may vouch for a copied folder
+
+Any member that had joined before the copy's start could end the suspicion of a restore, and so could a collector.
+
+- A new folder now counts only once it has run beside an old one.
+- Reading the code showed that an old folder proves little too: its stitcher may have been down for all of the lost time. So it takes most members, or one that has watched seals being made with no break since.
+- A collector's word is gone. We looked for a way to keep it, since it let all folders be moved at once with no entry in `missing`. But a collector whose calls fail cannot tell a stopped cluster from a cut: a firewall that rejects gives the same error as a closed port. Such a move is now listed as a restore again, as the manual says, and `readers/moved_folder` is removed.
+- A stitcher that was not put back now proves a restore, as a collector does.

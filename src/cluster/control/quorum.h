@@ -1,0 +1,56 @@
+// Decides whether the members that run may go on from what the meta store has.
+//
+// Half of the members are enough to go on, so that a cluster outlives one of two zones. But the
+// other half may have gone on before, and the store may have lost that. So a node plans and seals
+// only once one of these has ruled that out, and for as long as the store answers it without a
+// break:
+//
+//  - More than half of the members find nothing missing in the store. New folders do not count.
+//  - All members that the store marks live do, so that no others could have gone on without them.
+//  - Every collector on the roster shows a signed seal that the store has.
+//  - A member that it hears is already sure.
+//
+// A collector that shows a later seal overrules the last two.
+#pragma once
+
+#include <set>
+
+#include "cluster/control/peers.h"
+#include "trace/protocol/ingest.pb.h"
+
+namespace stitch {
+
+class Quorum {
+ public:
+  Quorum(Loop& loop, Control& control, Peers& peers);
+
+  // Once this node has joined.
+  void Start();
+
+  bool Holds();
+  // A collector has shown that other members went on from here, and too few run to tell how far.
+  bool IsContradicted() { return control_.reachable() && IsBehindCollectors() && !Holds(); }
+  // Of each call by a live collector.
+  void NoteCollector(const pb::Credentials& shown);
+
+ private:
+  void Tick();
+  // Whether the member has answered since the last break, and finds the store sound.
+  bool IsPresent(NodeId node) const;
+  bool HasEnoughMembers() const;
+  bool HasAllCollectors() const;
+  bool IsBehindCollectors() const;
+
+  Loop& loop_;
+  Control& control_;
+  Peers& peers_;
+  bool started_ = false;
+  Nanos since_ = 0;  // When the last break ended.
+  bool sure_ = false;
+  std::set<HostId> witnesses_;  // Since then, while it is not sure.
+  pb::SignedSeal furthest_;     // The highest number and version that any collector has shown.
+  int doubtful_ticks_ = 0;
+  bool settling_ = false;
+};
+
+}  // namespace stitch
