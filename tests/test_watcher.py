@@ -2,12 +2,13 @@
 
 import http.client
 import json
+import shutil
 import ssl
 import time
 import uuid
 from base64 import b64decode
 from contextlib import ExitStack
-from signal import SIGSTOP
+from signal import SIGSTOP, SIGTERM
 
 import pytest
 
@@ -50,9 +51,11 @@ class Estate:
     def add_node(self, name, boot):
         self.control.create("Node", {"name": name}, status={"nodeInfo": {"bootID": boot}})
 
-    def add_host(self, name, is_node=True, registers=True):
+    def add_host(self, name, is_node=True, registers=True, image=None):
         boot = str(uuid.uuid4())
         (self.folder / boot).write_text(f"{boot}\n")
+        if image:
+            shutil.copytree(self.folder / f"{image.boot}.spool", self.folder / f"{boot}.spool")
         pool = [flag for flag in self.argument("daemonset", "s-collector") if "--pool" in flag]
         if is_node and registers:
             self.add_node(name, boot)
@@ -139,6 +142,26 @@ def test_only_silent_hosts_whose_nodes_are_gone_are_retired(tracing_works, contr
     time.sleep(1)
     assert retired() == gone | {first["later"]}
     assert watcher.log.read_text().count("retired") == len(gone) + 1
+
+
+def test_nodes_from_one_disk_image_are_retired_one_by_one(tracing_works, control, estate):
+    def names(state):
+        return {host["host"] for host in estate.hosts() if host["state"] == state}
+
+    estate.add_host("live")
+    image = estate.add_host("image")
+    wait_until(lambda: names("open") == {"live", "image"}, "the hosts")
+    image.signal(SIGTERM)
+    wait_until(lambda: names("open") == {"live"}, "its stream to close")
+    clones = [estate.add_host(name, image=image) for name in ("a", "b", "unreachable")]
+    wait_until(lambda: len(names("open")) == 4, "the clones")
+    assert len(estate.ids("open")) == 2
+    for machine in clones:
+        machine.signal(SIGSTOP)
+    wait_until(lambda: len(estate.overdue()) == 3, "the wait to end")
+    control.kubectl("delete", "node", "a", "b")
+    estate.start_watcher(f"127.0.0.1:{control.port}")
+    wait_until(lambda: names("open") == {"live", "unreachable"}, "the watcher")
 
 
 def test_the_watcher_may_retire_and_nothing_else(control, estate):

@@ -39,7 +39,11 @@ Hosts Find(const std::string& word, const Sends& sends, pb::ControlState& state)
     }
   }
   for (pb::ControlState::Refused& refused : *state.mutable_refused()) {
-    if (refused.given_up() || (!IsCalled(refused, word) && IdText(RefusalId(refused)) != word))
+    // A stream's id also stands for the refusal of its machine.
+    const auto host = hosts.find(HostOf(refused));
+    const bool of_stream = host != hosts.end() && host->second.unheard.contains(refused.machine());
+    if (refused.given_up() ||
+        (!IsCalled(refused, word) && IdText(RefusalId(refused)) != word && !of_stream))
       continue;
     hosts[HostOf(refused)].refused.push_back(&refused);
     hosts[HostOf(refused)].unheard[refused.machine()].push_back(RefusalId(refused));

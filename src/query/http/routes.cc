@@ -194,6 +194,7 @@ HttpReply Routes::ListOverdue(const HttpRequest& request) const {
     json.Line([&] {
       json.Field("host", one.host)
           .Field("id", fmt::format("{:016x}", one.id))
+          .Field("stream", fmt::format("{:016x}", one.stream))
           .Field("boot", fmt::format("{:016x}", one.boot))
           .Field("lag_ns", one.lag)
           .Field("succeeded", one.succeeded);

@@ -23,9 +23,10 @@ struct Retirement {
 struct Overdue {
   std::string host;
   uint64_t id = 0;
+  uint64_t stream = 0;     // Clones of a disk have one id, and each its own stream.
   uint64_t boot = 0;       // Stands for the boot id of its kernel.
   Nanos lag = 0;           // Since its last event that was stored.
-  bool succeeded = false;  // Another host of its pool sends under its name.
+  bool succeeded = false;  // Another machine of its pool sends under its name.
 };
 
 struct HttpOptions {

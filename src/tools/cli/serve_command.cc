@@ -121,11 +121,12 @@ std::vector<Overdue> OverdueIn(const pb::ClusterStatus& status, uint64_t pool) {
   for (const pb::ClusterStatus::Host& host : status.hosts()) {
     if (!host.overdue() || host.pool() != pool) continue;
     const bool succeeded = std::ranges::any_of(status.hosts(), [&](const auto& other) {
-      return other.pool() == pool && other.host() == host.host() && other.id() != host.id() &&
-             other.state() == "open" && other.silent_for() == 0;
+      return other.pool() == pool && other.host() == host.host() &&
+             (other.id() != host.id() || other.boot() != host.boot()) && other.state() == "open" &&
+             other.silent_for() == 0;
     });
-    found.push_back(
-        {host.host(), host.id(), host.boot(), status.now() - host.progress(), succeeded});
+    found.push_back({host.host(), host.id(), host.stream(), host.boot(),
+                     status.now() - host.progress(), succeeded});
   }
   return found;
 }

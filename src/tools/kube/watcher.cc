@@ -64,7 +64,7 @@ void Watcher::Look() const {
     try {
       const std::string why = WhyGone(host, node);
       if (why.empty()) continue;
-      ask({"POST", "/api/v1/retire", Json{{"hosts", Json::array({id})}}.dump()});
+      ask({"POST", "/api/v1/retire", Json{{"hosts", Json::array({host.at("stream")})}}.dump()});
       Log("retired {:?} ({}): it is silent, and {}", name, id, why);
     } catch (const Error& error) {
       trouble = error.what();
