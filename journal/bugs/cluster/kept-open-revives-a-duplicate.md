@@ -1,15 +1,11 @@
-# A kept open revives a duplicate that was refused
+# A duplicate collector got a stream after it had ended
 
-**Found by** the check of the fix for [collectors that call while etcd is down](forgotten-while-etcd-is-down.md).
+**Found by** the simulated tests of kept opens, and listed as an open bug.
 
-**How it showed.** A second collector of the same processes started while etcd was down. It was refused when etcd returned, and exited. Its rival then stopped. A stitcher that got etcd back only after that admitted the duplicate, and final results stopped.
+**How it showed.** Two collectors of the same processes started while etcd was down. A stitcher that reached etcd only after both had ended gave the second a tenure, and final results waited for it.
 
-**Cause.** A refusal is not stored, and the rival that would have caused another was gone.
+**Cause.** A stitcher does not keep a duplicate's open, but it looked for the rival only on the roster.
 
-**Fix.** `KeptOpens` does not keep an open that has a rival on the roster.
+**Fix.** It also looks among the opens that it keeps. That mended two seeds of four. We then guessed that some stitcher had heard only the duplicate, and were wrong: its last call was still queued when etcd returned, ahead of its rival's. So the calls of a round are now taken in the order in which their collectors started. Neither needs a stored refusal. A stitcher that hears only the second of the two can still keep it.
 
-**Open.** If the rival also started during the outage, it is not on the roster, and the duplicate is still revived.
-
-**Cost.** A known duplicate is awaited only while it calls.
-
-**Tests.** `Losses.AKeptOpenRevivesNoDuplicateThatAnotherStitcherHasRefused`. `Losses.AKeptOpenRevivesNoDuplicateWhoseRivalAlsoStartedInTheOutage` is expected to fail.
+**Test.** `Losses.AKeptOpenRevivesNoDuplicateWhoseRivalAlsoStartedInTheOutage`, which was expected to fail.

@@ -550,7 +550,13 @@ std::vector<Enroller::Call> Enroller::KeptCalls() {
 void Enroller::Next(bool for_kept) {
   if ((waiting_.empty() && !for_kept) || std::exchange(running_, true)) return;
   auto round = std::make_shared<Round>(Round{KeptCalls(), control_.state().roster_revision()});
-  std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(round->calls));
+  // Of two collectors of the same processes, the later is the duplicate, whichever called first.
+  std::multimap<Nanos, Call> by_start;
+  for (Call& call : std::exchange(waiting_, {})) {
+    const Nanos started = call.request.origin().started();
+    by_start.emplace(started, std::move(call));
+  }
+  for (auto& [started, call] : by_start) round->calls.push_back(std::move(call));
   waiting_bytes_ = 0;
   std::vector<StreamId> absent;
   HostNames unvouched;

@@ -36,13 +36,6 @@ Nanos BeginOf(const pb::OpenRequest& request) {
   return std::ranges::min(request.streams(), {}, &pb::OpenRequest::Stream::begin).begin();
 }
 
-bool IsDuplicate(const pb::OpenRequest& request, const pb::ControlState& state) {
-  const auto is_another = [&](uint64_t run) { return run != request.origin().run(); };
-  return std::ranges::any_of(request.census().runs(), is_another) &&
-         std::ranges::any_of(state.roster(),
-                             [&](const pb::Tenure& other) { return IsRival(request, other); });
-}
-
 // A collector with no key may be back with one, after an upgrade.
 bool IsOf(const pb::Tenure& tenure, const Refused& refused) {
   if (refused.host_id() == 0) return tenure.host() == refused.host();
@@ -130,10 +123,30 @@ bool HeardHosts::HeedsLeaver(uint64_t leaver) {
                                  std::min(options.wait_for_hosts, options.silence_limit);
 }
 
+// Its rival may have a tenure, or have started before it and be waiting for one too.
+bool HeardHosts::IsDuplicate(const pb::OpenRequest& request) const {
+  const auto is_another = [&](uint64_t run) { return run != request.origin().run(); };
+  const auto is_rival = [&](const pb::Tenure& other) { return IsRival(request, other); };
+  const auto is_kept_rival = [&](const auto& entry) {
+    const pb::OpenRequest& kept = entry.second.host.open();
+    if (kept.origin().boot() != request.origin().boot() ||
+        kept.origin().started() >= request.origin().started())
+      return false;
+    pb::Tenure other;
+    other.set_stream(entry.first.second);
+    *other.mutable_origin() = kept.origin();
+    return is_rival(other);
+  };
+  return std::ranges::any_of(request.census().runs(), is_another) &&
+         (std::ranges::any_of(control_.state().roster(), is_rival) ||
+          std::ranges::any_of(entries_, is_kept_rival));
+}
+
 void HeardHosts::NoteOpen(const pb::OpenRequest& request) {
   const pb::OpenRequest::Stream* own = OwnStreamOf(request);
+  if (!own || control_.TenureOf(own->stream())) return;
   // Another stitcher may refuse a duplicate unheard, and its rival may be gone before this one can.
-  if (!own || control_.TenureOf(own->stream()) || IsDuplicate(request, control_.state())) return;
+  if (IsDuplicate(request)) return Forget({Kind::kOpen, own->stream()});
   pb::HeardList::Host host;
   *host.mutable_open() = request;
   if (Note({Kind::kOpen, own->stream()}, std::move(host)))
@@ -265,7 +278,7 @@ bool HeardHosts::Revise(const RefusedList& heard, pb::ControlState& state) const
   // Only an operator can end a refusal, and meanwhile the other hosts' spools would overflow.
   const bool blocks_others = patience_.DiskHasSlowedHostsFor(options.wait_for_hosts * 2 / 3);
   const bool pressed = patience_.WaitingFillsADisk();
-  std::map<HostId, Refused*> listed;
+  std::map<uint64_t, Refused*> listed;  // By RefusalId.
   size_t bytes = 0;
   for (Refused& refused : list) {
     listed[RefusalId(refused)] = &refused;

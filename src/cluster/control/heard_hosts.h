@@ -27,7 +27,7 @@ inline uint64_t LeaverOf(const pb::ExpectRequest& request) {
 
 struct RefusedCaller {
   std::string host;
-  HostId id = 0;           // Of its key, if it has one.
+  HostId id = kNoHost;     // Of its key, if it has one.
   uint64_t enrolment = 0;  // Of its certificate, if that is a host's own.
   uint64_t machine = 0;
   // It has only said that it is coming, and may yet go to another cluster. So it is awaited while
@@ -76,6 +76,7 @@ class HeardHosts {
   Entry* Note(Key key, pb::HeardList::Host host = {});
   void Forget(Key key);
   bool IsQuiet(const Entry& entry) const;
+  bool IsDuplicate(const pb::OpenRequest& request) const;
   bool HeedsLeaver(uint64_t leaver);
   void HoldForRefused();
   void Tick();
@@ -92,7 +93,7 @@ class HeardHosts {
   pb::HeardList loaded_;
   std::map<Key, Entry> entries_;
   size_t bytes_ = 0;
-  std::map<HostId, Wait> waits_;
+  std::map<uint64_t, Wait> waits_;  // By RefusalId.
   bool started_ = false;
   bool revising_ = false;
   bool unsaved_ = false;

@@ -237,8 +237,6 @@ bool Planner::AcceptProposals(pb::ControlState& state) const {
     if (report.ending() != pb::NOT_ENDED && tenure.ending() == pb::NOT_ENDED) {
       tenure.set_ending(report.ending());
       *tenure.mutable_end() = report.acknowledged();
-      if (report.ending() == pb::REPLACED && tenure.succeeded_at() <= tenure.end().progress())
-        tenure.set_succeeded_at(tenure.name_taken_at());
       // A collector that tells of the loss itself has it counted with its next tenure.
       if (report.ending() != pb::COPIES_LOST &&
           tenure.reached().next_sequence() > tenure.end().next_sequence()) {

@@ -15,8 +15,6 @@ using Reply = pb::AppendReply;
 
 // A collector that is known to be gone gets this long for what may still be on its way.
 constexpr Nanos kLastWords = kSecond;
-// One whose connection has ended is back within this time, if need be through another stitcher.
-constexpr Nanos kReconnection = 5 * kSecond;
 // More than this between two looks means that this process stood still, and heard nothing.
 constexpr Nanos kLongestLook = kSecond;
 // Of a stream, or of its slicer's time if that is faster.
@@ -258,13 +256,12 @@ void Intake::Advance() {
   }
 }
 
-// From another machine, a successor may be a clone, and the original only cut off. But a collector
-// that runs never closes its connection and stays away.
+// A collector on another machine proves nothing: this one may be cut off, or come back with its
+// spool. So that one takes its place only once it is given up.
 bool Intake::IsReplaced() const {
   const Nanos progress = copy_.received().progress();
-  if (tenure_.gone_by() > progress && (!tenure_.may_have_clone() || IsGivenUp(tenure_)))
-    return silence_ >= kLastWords;
-  return tenure_.name_taken_at() > progress && HasHungUp() && silence_ >= kReconnection;
+  return silence_ >= kLastWords && tenure_.gone_by() > progress &&
+         (!tenure_.may_have_clone() || IsGivenUp(tenure_));
 }
 
 // Each stream has its own timer, which runs whether or not the seal has come to wait for it: hosts

@@ -121,6 +121,16 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
     Start(clone).next.host = name;
     return clone;
   }
+  // On another machine, with an empty spool.
+  sim::Machine& StartNamesake() {
+    const auto own = std::tuple(boot_, booted_, machine_);
+    GetParam() % 2 == 0 ? Boot() : void(++boot_);
+    ++machine_;
+    sim::Machine& namesake = rig_.world.AddMachine("namesake");
+    Start(namesake);
+    std::tie(boot_, booted_, machine_) = own;
+    return namesake;
+  }
   Nanos Now() const { return sim::kEpoch + rig_.world.now(); }
   // It covers that time, and little more.
   static auto IsMissing(const std::string& host, const std::string& reason, Nanos from, Nanos to) {
@@ -311,7 +321,8 @@ TEST_P(Losses, AKeptOpenRevivesNoDuplicateWhoseRivalAlsoStartedInTheOutage) {
   Start(host_);
   rig_.world.RunFor(3 * kSecond);
   const StreamId duplicate = RefuseADuplicateUnheard();
-  KnownBug("a refusal is not stored", [&] { EXPECT_EQ(TenuresOf(duplicate), 0); });
+  EXPECT_EQ(TenuresOf(duplicate), 0);
+  EXPECT_GT(rig_.sealed_before(), WindowOf(Now()) - 5);
 }
 
 TEST_P(Losses, DropsAreCountedAfterAKill) {
@@ -1621,14 +1632,71 @@ TEST_P(Losses, AMachineThatAnotherHasReplacedCountsAsDeadAtTheSilenceLimit) {
   EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
 }
 
-// The seeds take turns with a spool that moves along, and a machine that has been up for long.
-TEST_P(Losses, AKilledCollectorIsReplacedAtOnceFromAnotherMachine) {
+// With every other seed the other machine has been up for long.
+TEST_P(Losses, AKilledCollectorIsAwaitedThoughAnotherMachineHasItsName) {
+  const StreamId stream = Start(host_).stream;
+  rig_.world.RunFor(3 * kSecond);
+  const Nanos died = Now();
+  Kill();
+  rig_.world.RunFor(kSecond);
+  sim::Machine& namesake = StartNamesake();
+  rig_.world.RunFor(kLimit - 5 * kSecond);
+  EXPECT_LT(StartOf(rig_.sealed_before()), died);
+  Start(host_);
+  Close(namesake);
+  Conclude();
+  EXPECT_EQ(TenuresOf(stream), 1);
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
+}
+
+TEST_P(Losses, AreMissingUntilTheHostIsBackThoughAnotherHasItsName) {
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  const Nanos died = Now();
+  Kill();
+  rig_.world.RunFor(kSecond);
+  sim::Machine& namesake = StartNamesake();
+  rig_.world.RunFor(8 * kSecond);
+  const Nanos back = Now();
+  Start(host_);
+  Close(namesake);
+  Conclude();
+  EXPECT_THAT(status_.missing(), ElementsAre(IsMissing("host", "unclean_end", died, back)));
+}
+
+TEST_P(Losses, AreMissingUntilTheHostIsBackUnderAnyName) {
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  const Nanos died = Now();
+  Kill();
+  rig_.world.RunFor(4 * kSecond);
+  if (GetParam() % 2 == 0) Boot();
+  const Nanos back = Now();
+  Start(host_).next.host = "renamed";
+  Conclude();
+  EXPECT_THAT(status_.missing(), ElementsAre(IsMissing("host", "unclean_end", died, back)));
+}
+
+TEST_P(Losses, ACloneWithTheFirmwaresIdEndsNoStreamOfAnOriginalThatIsCutOff) {
+  const StreamId stream = Start(host_).stream;
+  rig_.world.RunFor(3 * kSecond);
+  CutOff();
+  rig_.world.RunFor(kSecond);
+  Boot();
+  StartClone("host");
+  rig_.world.RunFor(8 * kSecond);
+  rig_.world.blocked.clear();
+  rig_.world.RunFor(5 * kSecond);
+  KnownBug("it passes for a reboot", [&] { EXPECT_EQ(TenuresOf(stream), 1); });
+}
+
+// With every other seed the other machine has been up for long.
+TEST_P(Losses, AKilledCollectorIsReplacedAtOnceByOneThatHasItsSpoolOnAnotherMachine) {
   const StreamId stream = Start(host_).stream;
   rig_.world.RunFor(3 * kSecond);
   Kill();
-  if (GetParam() % 2 == 0) host_.ReplaceDisk(sim::FakeDisk(rig_.world));
   rig_.world.RunFor(kSecond);
-  GetParam() / 2 % 2 == 0 ? Boot() : void(++boot_);
+  GetParam() % 2 == 0 ? Boot() : void(++boot_);
   ++machine_;
   Start(host_);
   rig_.world.RunFor(7 * kSecond);
