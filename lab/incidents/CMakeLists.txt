@@ -1,1 +1,1 @@
-stitch_library(stories DEPS offline SHARDS 4)
+stitch_library(stories DEPS offline results sim SHARDS 4)

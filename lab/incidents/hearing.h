@@ -1,4 +1,5 @@
-// Plays a story, asks `why` and `incidents` as it goes on, and checks each answer.
+// Plays a story, asks `why` and `incidents` through the log of incidents as it goes on, and checks
+// each answer.
 #pragma once
 
 #include <array>
@@ -8,10 +9,16 @@
 
 namespace stitch::stories {
 
-enum Rule : uint8_t { kAllAreTold, kEachIsAPeriod, kWhatChangedIsBlamed, kEachClauseIsTrue };
-inline constexpr std::array kRuleNames = {"Every incident is told",
-                                          "Each is a period, and none is a baseline",
-                                          "What changed is blamed", "Each clause is true"};
+enum Rule : uint8_t {
+  kAllAreTold,
+  kEachIsAPeriod,
+  kWhatChangedIsBlamed,
+  kEachClauseIsTrue,
+  kAnIdOpensItsIncident
+};
+inline constexpr std::array kRuleNames = {
+    "Every incident is told", "Each is a period, and none is a baseline", "What changed is blamed",
+    "Each clause is true", "An id opens its own incident"};
 
 // The first example of each way in which a rule was broken.
 using Breaches = std::map<std::pair<Rule, std::string>, std::string>;

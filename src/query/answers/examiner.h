@@ -39,12 +39,11 @@ class Examiner {
   void AddFailures(const Incident& failing, Finding& finding);
   // `all` has the requests that the question leaves out too.
   void AddWhatGraphsTell(Results& all, Finding& finding);
-  // The part of that which a list of incidents has.
-  void AddCulpritsOfGraphs(Results& all, Finding& finding);
   void AddLaunch(Finding& finding) const;
   void NoteWhatIsLeftOut(Finding& finding);
 
  private:
+  void AddCulpritsOfGraphs(Results& all, Finding& finding);
   void FillIn(const Summary& summary, const Traffic& traffic, Period& period);
   const EntryLatencies& HeadsOver(WindowRange range);
   double FlowingPartOf(const Traffic& traffic, WindowRange range) const;

@@ -5,6 +5,7 @@
 #include "query/answers/cause_json.h"
 #include "query/answers/finding_text.h"
 #include "query/answers/listed_incident.h"
+#include "query/answers/reading.h"
 #include "query/answers/request_json.h"
 #include "query/answers/sentence.h"
 
@@ -100,6 +101,27 @@ void WriteIncident(JsonWriter& json, const Finding& finding) {
   // Beyond the first few, `why` explains none.
   if (finding.entries.empty() && !finding.silence && finding.verdict.causes.empty()) return;
   json.Field("state", StateOf(finding)).Field("verdict", Sentence(finding));
+}
+
+void DropCausesOfNoise(Finding& finding) {
+  if (finding.rose()) return;
+  if (Verdict& verdict = finding.verdict; verdict.hang.requests > 0) {
+    verdict.range.latency = verdict.hang.of_the_finished;
+    const bool both = verdict.range.requests > 0 && verdict.baseline.requests > 0;
+    verdict.rise = both ? verdict.range.latency - verdict.baseline.latency : 0;
+  }
+  finding.verdict.causes.clear();
+  finding.verdict.mix.reset();
+  finding.verdict.more_calls.reset();
+}
+
+void WriteState(JsonWriter& json, bool final, std::vector<std::string> late, WindowRange range,
+                const Extent& extent, std::string note) {
+  NoteSampled(range, extent, note);
+  json.Field("final", final)
+      .Values("waiting_for", WithAwaited(std::move(late), range, extent))
+      .Values("sealed_without", SealedWithout(range, extent))
+      .Optional("note", note);
 }
 
 void WriteFinding(JsonWriter& json, const Finding& finding) {

@@ -199,14 +199,17 @@ bool IsOnlyAnEcho(const Finding& finding, std::span<const Incident> all) {
                        : std::ranges::any_of(all, is_beside));
 }
 
-// A rise and the failures that come with it have one sentence, in the place of the greater.
-void PairFailures(std::vector<Finding>& told) {
+// A rise and the failures that come with it have one sentence, in the place of the greater. In
+// a list they must also end together, since an incident is stored soon after its end.
+void PairFailures(std::vector<Finding>& told, bool lists) {
   for (const bool by_tier : {true, false}) {
     for (size_t at = 0; at < told.size();) {
       const auto failures = told.begin() + at;
       const auto rise = std::ranges::find_if(told, [&](const Finding& other) {
         return failures->about.of_failures() && !other.failing &&
                ComeTogether(other.about, failures->about) &&
+               (!lists || std::abs(other.about.lasted().end - failures->about.lasted().end) <
+                              Policy::kLookBack) &&
                (!by_tier || HaveOneTier(other.about, failures->about));
       });
       at += rise == told.end() ? 1 : 0;
@@ -360,7 +363,7 @@ std::vector<Finding> Inquiry::Tell(const std::vector<Incident>& incidents, size_
     }
     ++passed;
   }
-  PairFailures(told);
+  PairFailures(told, asked_.lists);
   PutCrowdsLast(told);
   for (; next != incidents.end(); ++next)
     told.push_back({.about = *next, .percentile = asked_.percentile});

@@ -39,6 +39,7 @@ class Inquiry {
   std::vector<Incident> Detected() const {
     return Gather(reader_.series(), reader_.search(), signs_);
   }
+  const std::vector<Incident>& signs() const { return signs_; }
   Examiner& examiner() { return examiner_; }
   SeriesReader& reader() { return reader_; }
 

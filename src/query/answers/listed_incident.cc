@@ -2,22 +2,23 @@
 
 #include <cstdio>
 
-#include "analysis/detect/policy.h"
 #include "base/core/error.h"
 #include "query/answers/words.h"
 
 namespace stitch {
 
 ListedIncident ListedIncident::Of(const Finding& finding, Window until) {
-  const Incident& about = finding.about;
-  const Site site = about.site.value_or(Site());
-  const CulpritKey culprit = about.culprit.value_or(CulpritKey());
-  const std::string part =
-      fmt::format("{} {} {:?} {:?} {:x} {}", about.of_failures() ? fmt::underlying(about.kind) : 0,
-                  fmt::underlying(*about.traffic.origin), site.tier, site.name, culprit.tier,
-                  fmt::underlying(culprit.kind));
-  return {about.lasted().begin, 0, until, static_cast<uint32_t>(HashBytes(finding.entry())),
-          static_cast<uint32_t>(HashBytes(part))};
+  return {finding.about.lasted().begin, 0, until, static_cast<uint32_t>(HashBytes(finding.entry())),
+          PartOf(finding.about)};
+}
+
+uint32_t ListedIncident::PartOf(const Incident& incident) {
+  const Site site = incident.site.value_or(Site());
+  const CulpritKey culprit = incident.culprit.value_or(CulpritKey());
+  return static_cast<uint32_t>(HashBytes(fmt::format(
+      "{} {} {:?} {:?} {:x} {}", incident.of_failures() ? fmt::underlying(incident.kind) : 0,
+      fmt::underlying(*incident.traffic.origin), site.tier, site.name, culprit.tier,
+      fmt::underlying(culprit.kind))));
 }
 
 ListedIncident ListedIncident::OfBacklog(std::string_view tier, std::string_view queue,
@@ -48,23 +49,6 @@ bool ListedIncident::IsAt(std::string_view its_entry) const {
 
 bool ListedIncident::HasTrafficOf(const ListedIncident& other) const {
   return other.entry == entry && other.backlog == backlog && (!backlog || other.part == part);
-}
-
-std::optional<ListedIncident::Distance> ListedIncident::DistanceTo(const ListedIncident& other,
-                                                                   Window end) const {
-  if (!HasTrafficOf(other) ||
-      !Meet({other.began, end}, {began, std::max(ended, began + Policy::kLongestLull)}))
-    return std::nullopt;
-  return Distance{other.part != part, std::abs(other.began - began)};
-}
-
-std::optional<Finding> ListedIncident::Among(std::vector<Finding> findings) const {
-  const auto distance = [&](const Finding& each) {
-    return DistanceTo(Of(each, until), each.about.lasted().end);
-  };
-  std::erase_if(findings, [&](const Finding& each) { return !distance(each); });
-  if (findings.empty()) return std::nullopt;
-  return std::move(*std::ranges::min_element(findings, {}, distance));
 }
 
 }  // namespace stitch

@@ -4,6 +4,7 @@
 
 #include "query/answers/answers.h"
 #include "query/answers/awaited.h"
+#include "query/answers/incidents.h"
 #include "query/answers/parameters.h"
 #include "query/answers/queues.h"
 #include "query/answers/reading.h"
@@ -53,12 +54,6 @@ Page OfOneExtent(Results& results, const Question& question, Nanos now,
     AddNote(page.note, "Some of these results expired while they were being read.");
     return page;
   }
-}
-
-Page AnswerAllIncidents(Results& results, const Question& question, Nanos now) {
-  Page page = AnswerIncidents(results, question, now);
-  AddBacklogsToIncidents(results, question, now, page);
-  return page;
 }
 
 void NoteIfHostIsStopped(Results& results, const Question& question, Nanos now, std::string& note) {
@@ -115,10 +110,19 @@ Page LocalAnswerer::AnswerByOneName(Results& results, Bookmarks& bookmarks, Ques
 
 Page LocalAnswerer::AnswerFrom(Results& results, Bookmarks& bookmarks, const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
-      {"why", AnswerWhyWithBacklogs}, {"queues", AnswerQueues},   {"windows", AnswerWindows},
-      {"heatmap", AnswerHeatmap},     {"audit", AnswerAudit},     {"extent", AnswerExtent},
-      {"blame", AnswerBlame},         {"samples", AnswerSamples}, {"incidents", AnswerAllIncidents},
-      {"services", AnswerServices},   {"profile", AnswerProfile}, {"silence", AnswerSilence}};
+      {"why", AnswerWhyWithBacklogs},
+      {"queues", AnswerQueues},
+      {"windows", AnswerWindows},
+      {"heatmap", AnswerHeatmap},
+      {"audit", AnswerAudit},
+      {"extent", AnswerExtent},
+      {"blame", AnswerBlame},
+      {"samples", AnswerSamples},
+      {"incidents", AnswerIncidents},
+      {"services", AnswerServices},
+      {"profile", AnswerProfile},
+      {"silence", AnswerSilence},
+      {"incident_records", AnswerIncidentRecords}};
   AwaitedAnswer::RequireWaiting();
   const Nanos now = now_();
   if (question.name == "requests" || answers.contains(question.name))
@@ -136,7 +140,7 @@ Page LocalAnswerer::AnswerFrom(Results& results, Bookmarks& bookmarks, const Que
     // Its names are not checked, since a tier may have had no request yet.
     Question asked = question;
     if (!front_.empty() &&
-        (asked.name == "why" || asked.name == "incidents" || asked.name == "profile"))
+        (asked.name == "why" || asked.name.starts_with("incident") || asked.name == "profile"))
       asked.parameters.emplace("front", front_);
     return OfOneExtent(results, asked, now, [&] { return at->second(results, asked, now); });
   }

@@ -50,6 +50,8 @@ struct Found {
   ListedIncident id() const {
     return ListedIncident::OfBacklog(queue->tiers()[0], queue->name(), backlog.range.begin);
   }
+  // Without its words.
+  IncidentRecord record() const { return {id(), {{id().part, backlog.range}}, {}, backlog.ended}; }
 
   const QueueHistory* queue = nullptr;
   Backlog backlog;
@@ -121,26 +123,18 @@ class Backlogs {
     });
   }
 
-  // Leaves that one alone, if it is among them, and gives it.
-  const Backlog* KeepOnly(const ListedIncident& listed) {
-    const auto distance = [&](const Found& one) {
-      return listed.DistanceTo(one.id(), one.backlog.range.end);
-    };
-    std::erase_if(found_, [&](const Found& one) { return !distance(one); });
-    if (found_.empty()) return nullptr;
-    found_ = {*std::ranges::min_element(found_, {}, distance)};
-    return &found_[0].backlog;
-  }
+  const std::vector<Found>& all() const { return found_; }
 
+  Json Explained(const Found& one) const {
+    std::string text;
+    JsonWriter json(text);
+    json.Object([&] { WriteBacklog(json, results_, extent_, *series_, one); });
+    return Json::parse(text);
+  }
   // The greatest first.
   std::vector<Json> Explained(size_t most) const {
     std::vector<Json> all;
-    for (const Found& one : found_ | std::views::take(most)) {
-      std::string text;
-      JsonWriter json(text);
-      json.Object([&] { WriteBacklog(json, results_, extent_, *series_, one); });
-      all.push_back(Json::parse(text));
-    }
+    for (const Found& one : found_ | std::views::take(most)) all.push_back(Explained(one));
     return all;
   }
 
@@ -182,12 +176,13 @@ bool GoesBefore(const Json& backlog, const Json& why) {
   return state == "rise" && why.at("rise_ns").get<Nanos>() * 100 < backlog.at("peak_wait_ns");
 }
 
-// With `listed`, the question is about the one backlog.
-void AddTo(Page& page, const Backlogs& found, bool listed) {
+// With `listed`, the question is about that one backlog.
+void AddTo(Page& page, const Backlogs& found, const std::optional<Json>& listed = std::nullopt) {
   if (!found.has_queues()) return;
   Json why = Json::parse(page.lines);
   const std::string of_requests = why.at("verdict");
-  const std::vector<Json> backlogs = found.Explained(kMostExplained);
+  const std::vector<Json> backlogs =
+      listed ? std::vector<Json>(1, *listed) : found.Explained(kMostExplained);
   if (backlogs.empty()) {
     why["verdict"] = of_requests + found.RepeatsAmong(why);
     page.lines = why.dump() + '\n';
@@ -211,29 +206,42 @@ void AddTo(Page& page, const Backlogs& found, bool listed) {
   page.lines = why.dump() + '\n';
 }
 
-// Its end is not known, so ever longer times are searched.
-Page AnswerOfBacklog(Results& results, Question question, Nanos now, const ListedIncident& listed) {
-  const WindowRange all = results.GetExtent().windows;
+// With `why`, the record has the answer to that question, for the backlog's time.
+IncidentRecord RecordOf(const Found& one, const Backlogs& found, Results& results,
+                        std::optional<Question> why, Nanos now) {
+  const Json backlog = found.Explained(one);
+  const Nanos from = backlog["range"]["from_ns"], to = backlog["range"]["to_ns"];
+  const Json row = {{"entry", backlog["tier"]},
+                    {"endpoint", backlog["queue"]},
+                    {"origin", "job"},
+                    {"from_ns", from},
+                    {"to_ns", to},
+                    {"began_ns", from},
+                    {"ended_ns", backlog["ended_ns"]},
+                    {"baseline_from_ns", backlog["baseline"]["from_ns"]},
+                    {"baseline_to_ns", backlog["baseline"]["to_ns"]},
+                    {"incident", backlog["incident"]},
+                    {"state", "backlog"},
+                    {"verdict", backlog["verdict"]},
+                    {"link", fmt::format("#range={}&incident={}", UnixRange(from, to),
+                                         backlog["incident"].get<std::string>())}};
+  IncidentRecord record = one.record();
+  record.row = row.dump() + '\n';
+  if (!why) return record;
+  why->parameters["range"] = UnixRange(from, to);
+  Page page = AnswerWhy(results, *why, now);
+  AddTo(page, found, std::optional<Json>(std::in_place, backlog));
+  record.why = std::move(page.lines);
+  return record;
+}
+
+// Only these parameters bear on one backlog.
+Question WhyOfBacklog(Question question) {
+  question.name = "why";
   std::erase_if(question.parameters, [](const auto& one) {
     return one.first != "baseline" && one.first != "front" && one.first != "percentile";
   });
-  const auto ask_about = [&](WindowRange range) {
-    question.parameters["range"] = UnixRange(StartOf(range.begin), StartOf(range.end));
-  };
-  for (Window length = kMinute;; length *= 2) {
-    const WindowRange range = Common({listed.began, listed.began + length}, all);
-    if (Length(range) == 0 && listed.began + length < all.end) continue;
-    if (Length(range) == 0) throw NotFound("there are no results for the time of that backlog");
-    ask_about(range);
-    Backlogs found(results, question, now, kMinute);
-    const Backlog* backlog = found.KeepOnly(listed);
-    if ((backlog == nullptr || !backlog->ended) && range.end < all.end) continue;
-    ask_about(backlog != nullptr ? backlog->range
-                                 : Common(range, {range.begin, range.begin + kMinute}));
-    Page page = AnswerWhy(results, question, now);
-    AddTo(page, found, true);
-    return page;
-  }
+  return question;
 }
 
 }  // namespace
@@ -275,50 +283,49 @@ Page AnswerQueues(Results& results, const Question& question, Nanos now) {
 }
 
 void AddBacklogsToWhy(Results& results, const Question& question, Nanos now, Page& page) {
-  AddTo(page, Backlogs(results, question, now, kMinute), false);
+  AddTo(page, Backlogs(results, question, now, kMinute));
+}
+
+// Its end is not known, so ever longer times are searched.
+IncidentRecord FindBacklog(Results& results, const Question& question, Nanos now) {
+  const auto listed = ListedIncident::Parse(question.parameters.at("incident"));
+  const WindowRange all = results.GetExtent().windows;
+  Question why = WhyOfBacklog(question);
+  for (Window length = kMinute;; length *= 2) {
+    const WindowRange range = Common({listed.began, listed.began + length}, all);
+    if (Length(range) == 0 && listed.began + length < all.end) continue;
+    if (Length(range) == 0) throw NotFound("there are no results for the time of that backlog");
+    why.parameters["range"] = UnixRange(StartOf(range.begin), StartOf(range.end));
+    const Backlogs found(results, why, now, kMinute);
+    const auto one =
+        BestMatch(found.all(), [&](const Found& each) { return each.record().MatchOf(listed); });
+    if (one != found.all().end() && (one->backlog.ended || range.end == all.end))
+      return RecordOf(*one, found, results, why, now);
+    if (range.end == all.end) throw NotFound("the results no longer show that backlog");
+  }
 }
 
 Page AnswerWhyWithBacklogs(Results& results, const Question& question, Nanos now) {
   const auto id = question.parameters.find("incident");
   const bool listed = id != question.parameters.end() && !id->second.empty();
-  if (const auto incident = listed ? ListedIncident::Parse(id->second) : ListedIncident();
-      incident.backlog)
-    return AnswerOfBacklog(results, question, now, incident);
+  if (listed && ListedIncident::Parse(id->second).backlog)
+    return {.lines = FindBacklog(results, question, now).why};
   Page page = AnswerWhy(results, question, now);
   if (!listed) AddBacklogsToWhy(results, question, now, page);
   return page;
 }
 
-void AddBacklogsToIncidents(Results& results, const Question& question, Nanos now, Page& page) {
+void AddBacklogsToIncidents(Results& results, const Question& question, Nanos now, bool with_why,
+                            IncidentSearch& search) {
   constexpr size_t kMostListed = 32;
-  std::multimap<Nanos, std::string> lines;
-  for (const Json& backlog :
-       Backlogs(results, question, now, 7 * 24 * 60 * kMinute).Explained(kMostListed)) {
-    const Nanos from = backlog["range"]["from_ns"], to = backlog["range"]["to_ns"];
-    const Json incident = {{"entry", backlog["tier"]},
-                           {"endpoint", backlog["queue"]},
-                           {"origin", "job"},
-                           {"from_ns", from},
-                           {"to_ns", to},
-                           {"began_ns", from},
-                           {"ended_ns", backlog["ended_ns"]},
-                           {"baseline_from_ns", backlog["baseline"]["from_ns"]},
-                           {"baseline_to_ns", backlog["baseline"]["to_ns"]},
-                           {"incident", backlog["incident"]},
-                           {"state", "backlog"},
-                           {"verdict", backlog["verdict"]},
-                           {"link", fmt::format("#range={}&incident={}", UnixRange(from, to),
-                                                backlog["incident"].get<std::string>())}};
-    lines.emplace(from, incident.dump());
-  }
-  if (lines.empty()) return;
-  for (std::string_view rest = page.lines; !rest.empty();) {
-    const std::string_view line = rest.substr(0, rest.find('\n'));
-    rest.remove_prefix(std::min(rest.size(), line.size() + 1));
-    lines.emplace(Json::parse(line).at("began_ns").get<Nanos>(), line);
-  }
-  page.lines.clear();
-  for (const auto& [began, line] : lines) page.lines += line + '\n';
+  const Backlogs found(results, question, now, kListedByDefault);
+  const auto why = with_why ? std::optional(WhyOfBacklog(question)) : std::nullopt;
+  for (const Found& one : found.all() | std::views::take(kMostListed))
+    search.records.push_back(RecordOf(one, found, results, why, now));
+  if (found.all().size() <= kMostListed) return;
+  search.too_many = true;
+  AddNote(search.note,
+          fmt::format("Only {} backlogs are listed. Ask for a shorter range.", kMostListed));
 }
 
 void AddPutsAsCalls(Results& results, const Extent& extent, WindowRange range,

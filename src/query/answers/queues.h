@@ -1,6 +1,7 @@
 // The question `queues`, and what the other questions say of queues.
 #pragma once
 
+#include "query/answers/incident_record.h"
 #include "query/answers/question.h"
 #include "query/answers/service_sums.h"
 
@@ -11,7 +12,10 @@ Page AnswerQueues(Results& results, const Question& question, Nanos now);
 // These two add the backlogs to the answer of a question that is about all requests, or about a
 // queue or its workers' tier.
 void AddBacklogsToWhy(Results& results, const Question& question, Nanos now, Page& page);
-void AddBacklogsToIncidents(Results& results, const Question& question, Nanos now, Page& page);
+void AddBacklogsToIncidents(Results& results, const Question& question, Nanos now, bool with_why,
+                            IncidentSearch& search);
+// As FindIncident, for the id of a backlog.
+IncidentRecord FindBacklog(Results& results, const Question& question, Nanos now);
 // The whole answer of `why`, whose `incident` may be a backlog.
 Page AnswerWhyWithBacklogs(Results& results, const Question& question, Nanos now);
 

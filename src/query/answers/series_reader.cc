@@ -193,6 +193,23 @@ void SeriesReader::Sharpen(Incident& rise) {
   }
 }
 
+void SeriesReader::SharpenStop(Incident& stop) {
+  const auto traffic_in = [&](WindowRange range, Window span) {
+    const Timeline timeline = CloseUp(range, span).Of(stop.traffic);
+    const TimeBlocks blocks = BlocksIn(timeline, range);
+    return blocks.empty() ? range : WindowsOf(blocks);
+  };
+  auto& [begin, end] = stop.range;
+  const Scale* known = series_.ShortestOver({begin - 1, begin});
+  for (Window span = std::max(stop.precision, known != nullptr ? known->span : 1); span > 1;
+       span /= kSpanFactor) {
+    begin = traffic_in({(begin - 1) / span * span, begin}, span / kSpanFactor).end;
+    if (stop.ended) end = traffic_in({end, end + span}, span / kSpanFactor).begin;
+  }
+  std::tie(stop.began, stop.precision) = std::pair(begin, 1);
+  if (stop.ended) stop.ended = end;
+}
+
 bool SeriesReader::AddCulpritsAround(std::span<const Incident> signs) {
   std::vector<Scale::Block*> blocks;
   for (Scale& scale : series_.scales) {

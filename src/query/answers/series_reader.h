@@ -25,6 +25,9 @@ class SeriesReader {
   // Makes the times of a rise that was found in long blocks as exact as the series allow.
   void Sharpen(Incident& rise);
 
+  // The same for a stop of traffic.
+  void SharpenStop(Incident& stop);
+
   // Heads up to 0.5.0 have no culprits. Around those signs they are worked out from the summaries.
   // Returns whether any were.
   bool AddCulpritsAround(std::span<const Incident> signs);

@@ -88,6 +88,24 @@ bool OneListenedThroughout(const Silence& silence, SeriesReader& reader) {
   return !both.empty();
 }
 
+// Collectors dropped enough events in that time to be the missing requests, and far more than they
+// did in as long a time before.
+bool MayBeDropped(const Silence& silence, Results& results, const Extent& extent) {
+  const auto lost_in = [&](WindowRange range) {
+    range = Common(range, extent.windows);
+    Window span = kSpanFactor;
+    while (span * kSpanFactor < Length(range)) span *= kSpanFactor;
+    uint64_t lost = 0;
+    for (const WindowInfo& info : results.BareTotals(range, span, {}))
+      lost += LostEvents(info.head.ledger.lost);
+    return lost;
+  };
+  const WindowRange near = Around(silence.range, Policy::kBrief);
+  const double missing = silence.per_second * Length(silence.range) / kSecondWindows;
+  const uint64_t lost = lost_in(near);
+  return lost >= missing && lost >= missing + 2 * lost_in({near.begin - Length(near), near.begin});
+}
+
 // A tier that has just stopped is greater news than delays at another.
 bool ComesBefore(const Silence& silence, const Finding& finding) {
   return silence.is_outage() && Length(silence.range) <= Policy::kLookBack && finding.rose() &&
@@ -132,7 +150,11 @@ std::vector<Silence> SilencesOf(std::span<const Incident> incidents, Results& re
       });
     }
     silence.unseen = silence.unseen || MayBeHeldBack(silence, late, results, extent, examiner);
-    if (!stop.ended || silence.is_outage()) silences.push_back(std::move(silence));
+    if (stop.ended && !silence.is_outage()) continue;
+    reader.SharpenStop(silence);
+    if (stop.ended && silence.not_listening == 0 && MayBeDropped(silence, results, extent))
+      continue;
+    silences.push_back(std::move(silence));
   }
   std::ranges::stable_sort(silences, std::greater(), [](const Silence& each) {
     return std::tuple(!each.ended, each.steady, each.per_second, each.began);

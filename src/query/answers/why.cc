@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <nlohmann/json.hpp>
 #include <numeric>
 #include <ranges>
 
@@ -9,6 +10,7 @@
 #include "query/answers/cut_off.h"
 #include "query/answers/finding_json.h"
 #include "query/answers/finding_text.h"
+#include "query/answers/incidents.h"
 #include "query/answers/inquiry.h"
 #include "query/answers/known_names.h"
 #include "query/answers/listed_incident.h"
@@ -17,6 +19,7 @@
 #include "query/answers/selection.h"
 #include "query/answers/sentence.h"
 #include "query/answers/typed_range.h"
+#include "query/answers/words.h"
 
 namespace stitch {
 namespace {
@@ -50,7 +53,8 @@ Window EndAt(const std::string& at, const Parameters& parameters, const Extent& 
   return ParseRange("at", ".." + at, parameters.now(), {0, extent.windows.end}).end;
 }
 
-// A range that was cut off at the newest result will grow until every stream is ended and sealed.
+// A range that was cut off at the newest result will grow until every stream is ended and sealed,
+// wherever in it the incident lies.
 // So will a baseline that is sought after it, up to `sought`. An empty range stays so only if all
 // that was asked for is before the first result.
 bool IsFinal(const Finding& finding, const Parameters& parameters, Window sought,
@@ -58,33 +62,12 @@ bool IsFinal(const Finding& finding, const Parameters& parameters, Window sought
   const Incident& about = finding.about;
   const std::optional<WindowRange> asked = parameters.Range("range", extent.windows);
   if (Length(about.range) == 0 && (!asked || asked->end > extent.windows.begin)) return false;
-  const Window end = std::max({about.range.end, about.baseline.end,
-                               finding.failing ? finding.failing->range.end : 0,
-                               std::min(sought, extent.windows.end)});
+  const Window end = std::max(
+      {about.range.end, about.baseline.end, finding.failing ? finding.failing->range.end : 0,
+       std::min(std::max(sought, asked ? asked->end : 0), extent.windows.end)});
   const bool growing = extent.live || extent.draining;
   return Length(extent.windows) > 0 && std::max(end, extent.windows.begin) <= extent.final_before &&
          !(growing && end == extent.windows.end);
-}
-
-void DropCausesOfNoise(Finding& finding) {
-  if (finding.rose()) return;
-  if (Verdict& verdict = finding.verdict; verdict.hang.requests > 0) {
-    verdict.range.latency = verdict.hang.of_the_finished;
-    const bool both = verdict.range.requests > 0 && verdict.baseline.requests > 0;
-    verdict.rise = both ? verdict.range.latency - verdict.baseline.latency : 0;
-  }
-  finding.verdict.causes.clear();
-  finding.verdict.mix.reset();
-  finding.verdict.more_calls.reset();
-}
-
-void WriteState(JsonWriter& json, bool final, std::vector<std::string> late, WindowRange range,
-                const Extent& extent, std::string note) {
-  NoteSampled(range, extent, note);
-  json.Field("final", final)
-      .Values("waiting_for", WithAwaited(std::move(late), range, extent))
-      .Values("sealed_without", SealedWithout(range, extent))
-      .Optional("note", note);
 }
 
 Page AnswerAgainstPeers(Results& results, const Parameters& parameters, const Extent& extent) {
@@ -124,62 +107,10 @@ Page AnswerAgainstPeers(Results& results, const Parameters& parameters, const Ex
   return page;
 }
 
-// Its end is not known, so ever longer times are searched. Nothing if the results no longer show
-// it.
-std::optional<Finding> FindListed(Results& results, const Parameters& parameters, Extent extent,
-                                  const std::optional<std::string>& endpoint,
-                                  std::optional<Inquiry>& inquiry) {
-  const auto listed = ListedIncident::Parse(*parameters.Text("incident"));
-  if (listed.until != 0) GoBackTo(std::min(listed.until, extent.windows.end), extent);
-  Asked asked{{std::nullopt, endpoint}, parameters.Percentile()};
-  asked.front = parameters.FrontTiers();
-  asked.lists = true;
-  for (Window length = kMinuteWindows + Policy::kLookBack;; length *= kSpanFactor) {
-    const WindowRange range =
-        Common({listed.began - kMinuteWindows, listed.began + length}, extent.windows);
-    if (Length(range) == 0) return std::nullopt;
-    if (!IsSearchedWhole(extent)) asked.range = range;
-    std::optional<Finding> finding =
-        listed.Among(inquiry.emplace(results, extent, asked).Incidents(Inquiry::kMostListed));
-    if (!finding || !asked.range || range.end == extent.windows.end ||
-        (finding->about.ended && (!finding->failing || finding->failing->ended)))
-      return finding;
-  }
-}
-
-std::optional<Page> AnswerOfIncident(Results& results, const Parameters& parameters,
-                                     const Extent& extent) {
-  const std::optional<std::string> endpoint = parameters.Text("endpoint");
-  std::optional<Inquiry> searched;
-  std::optional<Finding> finding = FindListed(results, parameters, extent, endpoint, searched);
-  if (!finding) return std::nullopt;
-  Inquiry& inquiry = *searched;
-  const bool final =
-      (finding->about.ended && *finding->about.ended + Policy::kLookBack <= extent.final_before) ||
-      !(extent.live || extent.draining || extent.final_before < extent.windows.end);
-  const WindowRange range = finding->about.range;
-  finding->tells_end = true;
-  DropCausesOfNoise(*finding);
-  inquiry.examiner().AddWhatGraphsTell(results, *finding);
-  inquiry.examiner().NoteWhatIsLeftOut(*finding);
-  std::string note = finding->note;
-  for (const WindowRange used : {range, finding->about.baseline}) NoteAbsences(used, extent, note);
-  Page page;
-  JsonWriter json(page.lines);
-  json.Line([&] {
-    WriteFinding(json, *finding);
-    json.Field("incident", ListedIncident::Of(
-                               *finding, ListedIncident::Parse(*parameters.Text("incident")).until)
-                               .Text());
-    WriteState(json, final, inquiry.reader().WaitingFor(range), range, extent, note);
-  });
-  return page;
-}
-
 // With a given baseline nothing else before the range is read, so a rise may be older than it
 // seems. A listed incident has been dated already.
-void DateBeside(WindowRange baseline, WindowRange range, Results& results,
-                const Parameters& parameters, const Extent& extent, Finding& finding) {
+void DateBeside(WindowRange baseline, WindowRange range, const Parameters& parameters,
+                Finding& finding) {
   Incident& about = finding.about;
   if (!about.test.is_rise()) return;
   if (about.kind != Incident::Kind::kHang && baseline.end != range.begin &&
@@ -188,13 +119,7 @@ void DateBeside(WindowRange baseline, WindowRange range, Results& results,
   }
   if (!parameters.Text("incident")) return;
   const auto listed = ListedIncident::Parse(*parameters.Text("incident"));
-  WindowRange time = {listed.began, listed.ended};
-  if (listed.ended == 0) {
-    const std::optional<std::string> endpoint = parameters.Text("endpoint");
-    std::optional<Inquiry> inquiry;
-    const std::optional<Finding> found = FindListed(results, parameters, extent, endpoint, inquiry);
-    time.end = found ? found->about.ended.value_or(INT64_MAX) : 0;
-  }
+  const WindowRange time = {listed.began, listed.ended == 0 ? INT64_MAX : listed.ended};
   if (!Meet(time, about.range) || !listed.IsAt(finding.entry())) return;
   about.began = time.begin;
   about.ended = time.end == INT64_MAX ? std::nullopt : std::optional(time.end);
@@ -295,8 +220,7 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   Inquiry inquiry(picks ? selected : results, extent, asked);
   Finding finding = inquiry.Why();
   SeriesReader& reader = inquiry.reader();
-  if (asked.baseline)
-    DateBeside(*asked.baseline, reader.search().range, results, parameters, extent, finding);
+  if (asked.baseline) DateBeside(*asked.baseline, reader.search().range, parameters, finding);
   if (asked.baseline && !picks) CountHungIn(*asked.baseline, inquiry, results, extent, finding);
   if (asked.baseline)
     AddImprovement(asked, reader.search().range, picks ? selected : results, extent, finding);
@@ -387,19 +311,60 @@ Page AnswerAroundLosses(Results& results, const Parameters& parameters, const Ex
   }
 }
 
+// A question with a range can find an incident that no list has. Its id then opens with that range.
+Page AnswerOfIncident(Results& results, const Question& question, const Parameters& parameters,
+                      const Extent& extent) try {
+  return {.lines = FindIncident(results, question, parameters.now()).why};
+} catch (const NotFound&) {
+  if (!parameters.Text("range")) throw;
+  Page page = AnswerAroundLosses(results, parameters, extent);
+  const std::string id = nlohmann::json::parse(page.lines).value("incident", "");
+  if (id.empty()) throw;
+  const ListedIncident found = ListedIncident::Parse(id);
+  const IncidentRecord record{found, {{found.part, {found.began, found.began + Policy::kLull}}}};
+  if (!record.MatchOf(ListedIncident::Parse(*parameters.Text("incident")))) throw;
+  return page;
+}
+
+// The incident gives the times of the rise, and its range unless one is given.
+Page AnswerAgainstBaseline(Results& results, Question question, Nanos now, const Extent& extent) {
+  auto& given = question.parameters;
+  ListedIncident id = ListedIncident::Parse(given["incident"]);
+  if (id.ended == 0 || given["range"].empty()) {
+    try {
+      const IncidentRecord record = FindIncident(results, question, now);
+      id.ended = record.ended ? record.named().time.end : 0;
+      given["incident"] = id.Text();
+      const auto row = nlohmann::json::parse(record.row);
+      if (given["range"].empty()) {
+        given["range"] = UnixRange(row.at("from_ns"), row.at("to_ns"));
+        if (row.at("entry").is_string())
+          given["entry"] = FromPrintable(row["entry"].get<std::string>());
+      }
+    } catch (const NotFound&) {
+      if (given["range"].empty()) throw;
+      given.erase("incident");
+    }
+  }
+  return AnswerAroundLosses(results, WhyParameters(question, now), extent);
+}
+
 }  // namespace
 
+Parameters WhyParameters(const Question& question, Nanos now) {
+  return {question,
+          {"range", "baseline", "percentile", "entry", "endpoint", "tier", "host", "at", "against",
+           "incident", "front"},
+          now};
+}
+
 Page AnswerWhy(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question,
-                              {"range", "baseline", "percentile", "entry", "endpoint", "tier",
-                               "host", "at", "against", "incident", "front"},
-                              now);
+  const Parameters parameters = WhyParameters(question, now);
   const Extent extent = results.GetExtent();
   if (parameters.Text("against")) return AnswerAgainstPeers(results, parameters, extent);
-  if (parameters.Text("incident") && !parameters.Text("baseline")) {
-    if (std::optional<Page> page = AnswerOfIncident(results, parameters, extent)) return *page;
-  }
-  return AnswerAroundLosses(results, parameters, extent);
+  if (!parameters.Text("incident")) return AnswerAroundLosses(results, parameters, extent);
+  return parameters.Text("baseline") ? AnswerAgainstBaseline(results, question, now, extent)
+                                     : AnswerOfIncident(results, question, parameters, extent);
 }
 
 Page AnswerSilence(Results& results, const Question& question, Nanos now) {

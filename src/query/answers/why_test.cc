@@ -92,5 +92,47 @@ TEST(Why, IsFinalAboutAnEmptyRangeOnlyOnceItStaysTheSame) {
   }
 }
 
+TEST(WhyOfARange, IsNotFinalBeforeTheRangeHasEnded) {
+  FakeResults results;
+  results.Add(Calls({1, "GET /"}, 50), 0, 30)
+      .Add(Calls({1, "GET /"}, 50, 300 * kMillisecond), 30, 38)
+      .Add(Calls({1, "GET /"}, 50), 38, 60);
+  for (const double end : {55, 90}) {
+    const Json why = results.Why({{"range", Between(25, end)}});
+    EXPECT_EQ(why["state"], "rise");
+    EXPECT_EQ(why["final"], end == 55);
+  }
+}
+
+TEST(AGapInTraffic, IsNoOutageIfItsEventsWereDropped) {
+  struct Lossy : FakeResults {
+    std::vector<WindowInfo> Windows(WindowRange range,
+                                    const EntryLatencies::Wanted& wanted = {}) override {
+      std::vector<WindowInfo> infos = FakeResults::Windows(range, wanted);
+      for (const double second : drops) {
+        const Window window = Workload::Windows(0, second).end;
+        if (!Meet(range, {window, window + 1})) continue;
+        auto at = std::ranges::lower_bound(infos, window, {}, &WindowInfo::window);
+        if (at == infos.end() || at->window != window) at = infos.insert(at, {window, true});
+        at->head.ledger.lost[static_cast<size_t>(Loss::kSpoolFull)] += events;
+      }
+      return infos;
+    }
+
+    std::vector<double> drops;
+    uint64_t events = 0;
+  };
+  const auto is_listed = [](std::vector<double> drops, uint64_t events) {
+    Lossy results;
+    std::tie(results.drops, results.events) = std::pair(drops, events);
+    results.Add(Calls({1, "GET /"}, 50), 0, 60).Add(Calls({1, "GET /"}, 50), 80, 100);
+    return !AnswerIncidents(results, {"incidents"}, 0).lines.empty();
+  };
+  EXPECT_TRUE(is_listed({}, 0));
+  EXPECT_FALSE(is_listed({70}, 30'000));
+  EXPECT_TRUE(is_listed({70}, 100)) << "too few to be its requests";
+  EXPECT_TRUE(is_listed({50, 70}, 30'000)) << "some host loses as many all the time";
+}
+
 }  // namespace
 }  // namespace stitch::testing

@@ -1,6 +1,7 @@
 #include "cluster/results/query/incident_log.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -23,44 +24,52 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::string_view kMarkKey = "stitch/incidents/mark";
 constexpr std::string_view kRecordPrefix = "stitch/incidents/record/";
+constexpr std::string_view kOpenPrefix = "stitch/incidents/open/";
 constexpr std::string_view kUnsearchedPrefix = "stitch/incidents/unsearched/";
 const char* const kFile = "incidents";
 constexpr size_t kMostWrites = 64;
 constexpr size_t kMostWritten = 512 << 10;
 constexpr size_t kMostRecordBytes = 16 << 20;
 constexpr Window kShortestStep = kMinuteWindows;
-constexpr Window kLongestStep = 360 * kMinuteWindows;
+// With its margins, so much is read in blocks of 4 s, in which a brief incident still shows.
+constexpr Window kLongestSearch = kSpanFactor * Policy::kRangeBlocks;
+constexpr Window kLongestStep = kLongestSearch - 2 * Policy::kLookBack;
+constexpr size_t kMostOpenBytes = IncidentLog::kMostBytes / 4;
 constexpr int kMostFatalSearches = 2;
 
-std::vector<std::string> LinesOf(const std::string& text) {
-  return absl::StrSplit(text, '\n', absl::SkipEmpty());
+using Entries = std::map<std::string, std::string>;
+
+// Keys sort by the incident's end, and have its id, so that few records need to be unpacked.
+std::string KeyOf(std::string_view prefix, Window ended, std::string_view id = "") {
+  return fmt::format("{}{:010x}/{}", prefix, std::max<Window>(ended, 0), id);
 }
 
-WindowRange TimeOf(const Json& row) {
-  const Json& ended = row.at("ended_ns");
-  return {WindowOf(row.at("began_ns")), ended.is_null() ? INT64_MAX : WindowOf(ended)};
+void Add(std::string_view prefix, const IncidentRecord& record, Entries& entries) {
+  entries[KeyOf(prefix, record.time().end, record.id.Text())] = Compress(record.Text());
 }
 
-// It has all that finds a record, so that few need to be opened.
-struct Key {
-  static Key Parse(std::string_view text) {
-    text.remove_prefix(kRecordPrefix.size());
-    const std::pair<std::string, std::string> parts = absl::StrSplit(std::string(text), '/');
-    return {ListedIncident::Parse(parts.second), std::strtoll(parts.first.c_str(), nullptr, 16)};
-  }
-  static Key Of(const Json& row) {
-    return {ListedIncident::Parse(row.at("incident")), TimeOf(row).end};
-  }
-  std::string Text() const { return fmt::format("{}{:010x}/{}", kRecordPrefix, ended, id.Text()); }
-  WindowRange time() const { return {id.began, ended}; }
+IncidentRecord Unpack(const std::string& value) {
+  std::string text;
+  Decompress(value, kMostRecordBytes, text);
+  return IncidentRecord::Parse(text);
+}
 
-  ListedIncident id;
-  Window ended = 0;
-};
+// Those that have expired, and the oldest beyond `most_bytes`.
+void Forget(std::string_view prefix, Window oldest, size_t most_bytes, Entries& entries) {
+  entries.erase(entries.begin(), entries.lower_bound(KeyOf(prefix, oldest + 1)));
+  size_t bytes = 0;
+  for (const auto& [key, value] : entries) bytes += value.size();
+  while (bytes > most_bytes) bytes -= entries.extract(entries.begin()).mapped().size();
+}
+
+// What follows an incident shows that it has ended, and what precedes it is its baseline.
+WindowRange SearchedFor(WindowRange ends, const Extent& extent) {
+  return Common(Around(ends, Policy::kLookBack), extent.windows);
+}
 
 // A time that was passed over, as a key and a value.
 struct Unsearched {
-  using Entries = std::map<std::string, std::string>;
+  static constexpr uint64_t kUnreadable = 0;  // In place of a build.
 
   static Unsearched Parse(const Entries::value_type& entry) {
     Unsearched one;
@@ -82,12 +91,14 @@ struct Unsearched {
         fmt::format("{} {:x}", joined.end, build);
   }
 
-  // Of those that begin within `ends`, only what lies beyond it stays.
   static void Remove(WindowRange ends, Entries& entries) {
     for (const auto& entry : std::exchange(entries, {})) {
-      Unsearched one = Parse(entry);
-      if (one.ends.begin >= ends.begin) one.ends.begin = std::max(one.ends.begin, ends.end);
-      if (one.ends.begin < one.ends.end) one.AddTo(entries);
+      const Unsearched one = Parse(entry);
+      for (const WindowRange side :
+           {WindowRange{0, ends.begin}, WindowRange{ends.end, INT64_MAX}}) {
+        if (Length(Common(one.ends, side)) > 0)
+          Unsearched{Common(one.ends, side), one.build}.AddTo(entries);
+      }
     }
   }
 
@@ -95,19 +106,13 @@ struct Unsearched {
   uint64_t build = 0;
 };
 
-// Its line of `incidents`, and its answer of `why`.
-std::pair<std::string, std::string> Unpack(const std::string& record) {
-  std::string text;
-  Decompress(record, kMostRecordBytes, text);
-  const size_t split = text.find('\n') + 1;
-  return {text.substr(0, split), text.substr(split)};
-}
-
-bool Tells(const std::map<std::string, std::string>& records, const Key& fresh) {
-  return std::ranges::any_of(records, [&](const auto& record) {
-    const Key stored = Key::Parse(record.first);
-    return stored.id.HasTrafficOf(fresh.id) && Meet(stored.time(), fresh.time());
-  });
+// Only this may change: it may have been stored without a host that was then still awaited.
+Page WhyOfStored(const IncidentRecord& record, const Extent& extent) {
+  Json why = Json::parse(record.why);
+  if (why.at("final") == true || record.time().end > extent.final_before) return {record.why};
+  why["final"] = true;
+  why["waiting_for"] = Json::array();
+  return {why.dump() + '\n'};
 }
 
 // Others are about other incidents.
@@ -119,6 +124,21 @@ bool HasOnly(const Question& question, std::initializer_list<std::string_view> n
 }
 
 }  // namespace
+
+void IncidentLog::Log::Put(const std::string& key, std::string value) {
+  Entries& entries = key.starts_with(kRecordPrefix) ? records
+                     : key.starts_with(kOpenPrefix) ? open
+                                                    : unsearched;
+  entries[key] = std::move(value);
+}
+
+KnownIncidents IncidentLog::Log::Incidents(Window from) const {
+  KnownIncidents known{.before = before};
+  for (auto at = records.lower_bound(KeyOf(kRecordPrefix, from)); at != records.end(); ++at)
+    known.stored.push_back(Unpack(at->second));
+  for (const auto& [key, value] : open) known.open.push_back(Unpack(value));
+  return known;
+}
 
 IncidentLog::IncidentLog(Answerer& fresh, Results& results, Transact transact, Disk& disk,
                          std::function<Nanos()> now, uint64_t build)
@@ -135,7 +155,7 @@ IncidentLog::IncidentLog(Answerer& fresh, Results& results, Transact transact, D
   Log log{in.Signed(), in.Signed()};
   while (!in.done()) {
     const std::string key(in.String());
-    (key.starts_with(kRecordPrefix) ? log.records : log.unsearched)[key] = in.String();
+    log.Put(key, std::string(in.String()));
   }
   saved_ = known_ = std::make_shared<Log>(std::move(log));
 }
@@ -146,7 +166,7 @@ void IncidentLog::Save() {
   WireWriter out;
   out.Signed(log->begun);
   out.Signed(log->before);
-  for (const auto* entries : {&log->records, &log->unsearched}) {
+  for (const auto* entries : {&log->records, &log->open, &log->unsearched}) {
     for (const auto& [key, value] : *entries) {
       out.String(key);
       out.String(value);
@@ -169,75 +189,73 @@ Page IncidentLog::Ask(const Question& question) {
   if (question.name == "why" && question.parameters.contains("incident") &&
       HasOnly(question, {"incident", "range", "entry"})) {
     LearnOnce();
-    if (auto page = Open(question.parameters.at("incident"), *Known())) return *page;
+    return Open(question, *Known());
   }
+  if (question.name == "why" && HasOnly(question, {"entry"})) return WhyOfNow(question, *Known());
   return fresh_.Ask(question);
 }
 
-// A short range may show an incident that the longer ones of StoreSome did not.
+// It is still searched for, since the log lacks the latest minutes and has forgotten the oldest.
 Page IncidentLog::List(const Question& question, const Log& log) {
-  Page page;
+  const Parameters parameters(question, {"range", "entry", "percentile", "endpoint", "front"},
+                              now_());
+  const bool is_empty = log.records.empty() && log.open.empty() && log.unsearched.empty();
+  IncidentSearch list;
   try {
-    page = fresh_.Ask(question);
+    list = IncidentSearch::Parse(fresh_.Ask({"incident_records", question.parameters}));
   } catch (const FatalQuestion& error) {
-    if (log.records.empty() && log.unsearched.empty()) throw;
-    AddNote(page.note,
+    if (is_empty) throw;
+    AddNote(list.note,
             fmt::format("Only the stored incidents are listed, and none that ended after {}: {}.",
                         TimeText(StartOf(log.before)), error.what()));
   }
-  if (log.records.empty() && log.unsearched.empty()) return page;
+  if (is_empty) return list.Rows();
   const WindowRange all = results_.GetExtent().windows;
-  const Parameters parameters(question, {"range", "entry", "percentile", "endpoint", "front"},
-                              now_());
   const WindowRange range = Common(
       parameters.Range("range", all).value_or(WindowRange{all.end - kListedByDefault, all.end}),
       all);
   for (const auto& entry : log.unsearched) {
-    if (const WindowRange ends = Unsearched::Parse(entry).ends; Meet(ends, range)) {
-      AddNote(page.note, fmt::format("No incident that ended in {} is stored, since the search "
-                                     "failed. It is tried again after an upgrade.",
-                                     RangeText(ends)));
-    }
-  }
-  std::multimap<Window, std::string> rows;
-  const std::string fresh = std::exchange(page.lines, {});
-  for (const std::string& line : LinesOf(fresh)) {
-    const Key key = Key::Of(Json::parse(line));
-    if (std::min(key.ended, range.end) > log.before || !Tells(log.records, key))
-      rows.emplace(key.id.began, line + '\n');
+    const auto [ends, build] = Unsearched::Parse(entry);
+    if (!Meet(ends, range)) continue;
+    AddNote(list.note,
+            fmt::format("Not every incident that ended in {} is stored, since {}.", RangeText(ends),
+                        build == Unsearched::kUnreadable
+                            ? "results could not be read. It is tried again until they can"
+                            : "the search failed. It is tried again after an upgrade"));
   }
   const std::optional<std::string> entry = parameters.Text("entry");
-  for (const auto& [text, record] : log.records) {
-    const Key key = Key::Parse(text);
-    if (Meet(key.time(), range) && (!entry || key.id.IsAt(FromPrintable(*entry))))
-      rows.emplace(key.id.began, Unpack(record).first);
-  }
-  for (const auto& [began, line] : rows) page.lines += line;
-  return page;
+  list.records = log.Incidents(range.begin - Policy::kLookBack)
+                     .List(std::move(list.records), Length(range) > kLongestSearch,
+                           [&](const IncidentRecord& each) {
+                             return Meet(each.time(), range) &&
+                                    (!entry || each.id.IsAt(FromPrintable(*entry)));
+                           });
+  return list.Rows();
 }
 
-std::optional<Page> IncidentLog::Open(const std::string& id, const Log& log) {
-  const ListedIncident asked = ListedIncident::Parse(id);
-  std::optional<std::pair<ListedIncident::Distance, const std::string*>> best;
-  Window ended = 0;
-  for (const auto& [text, record] : log.records) {
-    const Key key = Key::Parse(text);
-    const auto distance = asked.DistanceTo(key.id, key.ended);
-    // Another that began beside it may still be going on.
-    if (!distance || (distance->is_other && key.ended + Policy::kLookBack > log.before) ||
-        (best && best->first <= *distance))
-      continue;
-    std::tie(best, ended) = std::pair(std::pair(*distance, &record), key.ended);
-  }
-  if (!best) return std::nullopt;
-  Page page{.lines = Unpack(*best->second).second};
-  // Only this may change: it may have been stored without a host that was then still awaited.
-  if (Json why = Json::parse(page.lines);
-      why.at("final") == false && ended <= results_.GetExtent().final_before) {
-    why["final"] = true;
-    why["waiting_for"] = Json::array();
-    page.lines = why.dump() + '\n';
-  }
+IncidentRecord IncidentLog::Find(const ListedIncident& id) {
+  return IncidentSearch::Parse(fresh_.Ask({"incident_records", {{"incident", id.Text()}}}))
+      .records.at(0);
+}
+
+Page IncidentLog::Open(const Question& question, const Log& log) try {
+  const ListedIncident id = ListedIncident::Parse(question.parameters.at("incident"));
+  const auto [record, is_stored] =
+      log.Incidents(id.began).Open(id, std::bind_front(&IncidentLog::Find, this));
+  return is_stored ? WhyOfStored(record, results_.GetExtent()) : Page{record.why};
+} catch (const NotFound&) {
+  if (!question.parameters.contains("range")) throw;
+  return fresh_.Ask(question);
+}
+
+// It names its incident by the id that the list has.
+Page IncidentLog::WhyOfNow(const Question& question, const Log& log) {
+  Page page = fresh_.Ask(question);
+  if (log.open.empty()) return page;
+  const std::string id = Json::parse(page.lines).value("incident", "");
+  if (id.empty()) return page;
+  const ListedIncident name = log.Incidents(log.before).NameOf(ListedIncident::Parse(id));
+  absl::StrReplaceAll({{id, name.Text()}}, &page.lines);
   return page;
 }
 
@@ -255,12 +273,12 @@ bool IncidentLog::Learn() {
   if (revision_in(Run({.reads = {std::string(kMarkKey)}})) != revision_) {
     Log read;
     int64_t revision = 0;
-    for (MetaStore::Entry& entry : Run({.reads = {std::string(kMarkKey), std::string(kRecordPrefix),
-                                                  std::string(kUnsearchedPrefix)}})
-                                       .entries) {
+    for (MetaStore::Entry& entry :
+         Run({.reads = {std::string(kMarkKey), std::string(kRecordPrefix), std::string(kOpenPrefix),
+                        std::string(kUnsearchedPrefix)}})
+             .entries) {
       if (entry.key != kMarkKey) {
-        (entry.key.starts_with(kRecordPrefix) ? read.records : read.unsearched)[entry.key] =
-            std::move(entry.value);
+        read.Put(entry.key, std::move(entry.value));
         continue;
       }
       const std::pair<std::string, std::string> mark = absl::StrSplit(entry.value, ' ');
@@ -294,7 +312,7 @@ void IncidentLog::LearnOnce() try {
 // The mark moves with the last of the writes. Returns false if another stitcher was first.
 bool IncidentLog::Publish(Log next) {
   std::vector<MetaStore::Transaction::Write> writes;
-  for (const auto entries : {&Log::unsearched, &Log::records}) {
+  for (const auto entries : {&Log::unsearched, &Log::open, &Log::records}) {
     const auto &before = shared_.*entries, &after = next.*entries;
     for (const auto& [key, value] : before) {
       if (!after.contains(key)) writes.push_back({key});
@@ -326,33 +344,48 @@ bool IncidentLog::Publish(Log next) {
   return true;
 }
 
-// What is shared, with the incidents that ended in `ends`. Nothing if one list cannot have them
-// all.
-std::optional<IncidentLog::Log> IncidentLog::With(WindowRange ends, const Extent& extent) {
-  // One that was first seen to end a little later may now be seen to end a little sooner.
-  const WindowRange searched = Common(Around(ends, Policy::kLookBack), extent.windows);
-  Question list{"incidents",
-                {{"range", UnixRange(StartOf(searched.begin), StartOf(searched.end))}}};
-  if (!extent.live && Length(searched) == Length(extent.windows)) list.parameters.clear();
-  const Page page = fresh_.Ask(list);
-  if (page.note.find(kAskForAShorterRange) != std::string::npos && Length(ends) > kShortestStep)
-    return std::nullopt;
-  Log next = shared_;
-  for (const std::string& line : LinesOf(page.lines)) {
-    const Json row = Json::parse(line);
-    const Key key = Key::Of(row);
-    if (key.ended > ends.end || (key.ended <= ends.begin && Tells(shared_.records, key))) continue;
-    const auto is_it = [&](const auto& record) { return Key::Parse(record.first).id == key.id; };
-    if (std::ranges::any_of(next.records, is_it)) continue;
-    const Page why = fresh_.Ask({"why", {{"incident", row.at("incident")}}});
-    next.records[key.Text()] = Compress(fmt::format("{}\n{}", line, why.lines));
+IncidentSearch IncidentLog::SearchFirstOf(WindowRange& ends, const Extent& extent) {
+  const Window due = ends.end;
+  ends.end = std::min(due, ends.begin + longest_step_);
+  while (true) {
+    const WindowRange searched = SearchedFor(ends, extent);
+    Question list{"incident_records", {{"to_store", "true"}}};
+    if (extent.live || Length(searched) < Length(extent.windows))
+      list.parameters["range"] = UnixRange(StartOf(searched.begin), StartOf(searched.end));
+    IncidentSearch search = IncidentSearch::Parse(fresh_.Ask(list));
+    const WindowRange hole = search.unreadable;
+    if (Length(hole) > 0) {
+      // What ended well before the hole can be searched by itself, and so can what ends well after.
+      const Window clear = hole.begin - Policy::kLookBack;
+      if (clear >= ends.begin + kShortestStep && clear < ends.end) {
+        ends.end = clear;
+        continue;
+      }
+      ends.end = std::min(ends.end, std::max(hole.end + 2 * Policy::kLookBack, ends.begin + 1));
+    } else if (search.too_many && Length(ends) > kShortestStep) {
+      ends.end = ends.begin + Length(ends) / 2;
+      continue;
+    } else if (search.records.empty()) {
+      ends.end = std::clamp(search.empty_until - Policy::kLookBack, ends.end, due);
+    }
+    return search;
   }
-  size_t bytes = 0;
-  for (const auto& [key, record] : next.records) bytes += record.size();
-  while (
-      !next.records.empty() &&
-      (bytes > kMostBytes || Key::Parse(next.records.begin()->first).ended <= extent.windows.begin))
-    bytes -= next.records.extract(next.records.begin()).mapped().size();
+}
+
+// What is shared, with what that search has shown.
+IncidentLog::Log IncidentLog::With(IncidentSearch search, WindowRange ends, const Extent& extent) {
+  const WindowRange searched = SearchedFor(ends, extent);
+  KnownIncidents known = shared_.Incidents(searched.begin - Policy::kLookBack);
+  const size_t stored = known.stored.size();
+  known.Revise(std::move(search.records), searched, ends,
+               std::bind_front(&IncidentLog::Find, this));
+  Log next = shared_;
+  next.open.clear();
+  for (const IncidentRecord& each : known.open) Add(kOpenPrefix, each, next.open);
+  for (const IncidentRecord& each : std::span(known.stored).subspan(stored))
+    Add(kRecordPrefix, each, next.records);
+  Forget(kRecordPrefix, extent.windows.begin, kMostBytes, next.records);
+  Forget(kOpenPrefix, extent.windows.begin, kMostOpenBytes, next.open);
   return next;
 }
 
@@ -380,31 +413,41 @@ bool IncidentLog::Extend() {
 bool IncidentLog::SearchAgain(const Extent& extent) {
   for (const auto& entry : shared_.unsearched) {
     const Unsearched one = Unsearched::Parse(entry);
-    const WindowRange kept = Common(one.ends, extent.windows);
+    WindowRange kept = Common(one.ends, extent.windows);
+    if (one.build == Unsearched::kUnreadable) kept = Common(kept, {retried_before_, INT64_MAX});
     if (one.build != build_ && kept.begin < kept.end) return Search(kept, extent);
   }
+  retried_before_ = 0;
   return false;
 }
 
 bool IncidentLog::Search(WindowRange ends, const Extent& extent) {
-  ends.end = std::min(ends.end, ends.begin + longest_step_);
-  std::optional<Log> next;
+  Log next = shared_;
+  std::optional<uint64_t> passed_over;
   try {
-    while (!(next = With(ends, extent))) ends.end = ends.begin + Length(ends) / 2;
+    IncidentSearch search = SearchFirstOf(ends, extent);
+    if (Length(search.unreadable) > 0) {
+      passed_over = Unsearched::kUnreadable;
+    } else {
+      if (search.too_many) passed_over = build_;
+      next = With(std::move(search), ends, extent);
+    }
     longest_step_ = std::min(2 * longest_step_, kLongestStep);
   } catch (const FatalQuestion& error) {
     longest_step_ = std::max(Length(ends) / 2, kShortestStep);
     if (Length(ends) > kShortestStep || ++fatal_searches_ < kMostFatalSearches) throw;
     stitch::Log("the incidents that ended in {} are not stored: {}", RangeText(ends), error.what());
-    next = shared_;
+    passed_over = build_;
   }
-  const bool passed_over = std::exchange(fatal_searches_, 0) == kMostFatalSearches;
-  if (next->begun == 0) next->begun = now_();
-  next->before = std::max(next->before, ends.end);
-  Unsearched::Remove({0, extent.windows.begin}, next->unsearched);
-  Unsearched::Remove(ends, next->unsearched);
-  if (passed_over) Unsearched{ends, build_}.AddTo(next->unsearched);
-  return Publish(std::move(*next));
+  fatal_searches_ = 0;
+  if (ends.end <= shared_.before) retried_before_ = ends.end;
+  if (next.begun == 0) next.begun = now_();
+  next.before = std::max(next.before, ends.end);
+  Unsearched::Remove(ends, next.unsearched);
+  if (passed_over) Unsearched{ends, *passed_over}.AddTo(next.unsearched);
+  // This also joins what has come to touch.
+  Unsearched::Remove({0, extent.windows.begin}, next.unsearched);
+  return next != shared_ && Publish(std::move(next));
 }
 
 }  // namespace stitch::results

@@ -1,6 +1,7 @@
-// An incident is stored once it has ended and its windows are stored. From then on it reads the
-// same, whatever a later release would make of it, and though its graphs expire or its summaries
-// are thinned. docs/formats/results.md has the keys.
+// The log follows each incident from the first search that shows it, and stores it once it has
+// ended and its windows are stored. From then on it reads the same, whatever a later release would
+// make of it, and though its graphs expire or its summaries are thinned. docs/design/incidents.md
+// has the design, and docs/formats/replication.md the keys.
 #pragma once
 
 #include <atomic>
@@ -10,6 +11,7 @@
 #include <mutex>
 
 #include "base/runtime/runtime.h"
+#include "cluster/results/query/known_incidents.h"
 #include "query/answers/question.h"
 #include "query/answers/results.h"
 
@@ -26,7 +28,8 @@ class IncidentLog : public Answerer {
   static constexpr size_t kMostBytes = 2 << 20;
 
   // `fresh` answers from `results`. A time for which it twice throws FatalQuestion is passed over,
-  // and named in lists. It is searched again by a stitcher with another `build`.
+  // and named in lists. It is searched again by a stitcher with another `build`. A time whose
+  // results cannot be read is passed over too, and is tried again until they can.
   IncidentLog(Answerer& fresh, Results& results, Transact transact, Disk& disk,
               std::function<Nanos()> now, uint64_t build);
 
@@ -39,11 +42,16 @@ class IncidentLog : public Answerer {
  private:
   struct Log {
     bool operator==(const Log&) const = default;
+    void Put(const std::string& key, std::string value);
+    // Of the records, only those that ended at `from` or later.
+    KnownIncidents Incidents(Window from) const;
 
     // When it was first stored. One that was begun anew gives way to an older one that turns up.
     Nanos begun = 0;
-    Window before = 0;                              // All that had ended by then are stored.
+    // All that had ended by then are stored, except in the times that were passed over.
+    Window before = 0;
     std::map<std::string, std::string> records;     // By key, the oldest first.
+    std::map<std::string, std::string> open;        // Likewise: those that may still be revised.
     std::map<std::string, std::string> unsearched;  // Likewise: the times that were passed over.
   };
 
@@ -54,13 +62,18 @@ class IncidentLog : public Answerer {
   void LearnOnce();
   bool Extend();
   bool SearchAgain(const Extent& extent);
-  // Publishes the outcome for the first of `ends`. Returns false if another stitcher was first.
+  // Publishes the outcome for the first of `ends`. Returns false if another stitcher was first, or
+  // if there was nothing to publish.
   bool Search(WindowRange ends, const Extent& extent);
+  // Shortens or lengthens `ends` to the time that the outcome is for.
+  IncidentSearch SearchFirstOf(WindowRange& ends, const Extent& extent);
+  Log With(IncidentSearch search, WindowRange ends, const Extent& extent);
   void Save();
   bool Publish(Log next);
-  std::optional<Log> With(WindowRange ends, const Extent& extent);
+  IncidentRecord Find(const ListedIncident& id);
   Page List(const Question& question, const Log& log);
-  std::optional<Page> Open(const std::string& id, const Log& log);
+  Page Open(const Question& question, const Log& log);
+  Page WhyOfNow(const Question& question, const Log& log);
 
   Answerer& fresh_;
   Results& results_;
@@ -71,6 +84,7 @@ class IncidentLog : public Answerer {
   // Fatal searches halve the step until it is the shortest, and are then counted.
   Window longest_step_;
   int fatal_searches_ = 0;
+  Window retried_before_ = 0;         // Times that could not be read are tried again in turn.
   std::atomic<bool> learnt_ = false;  // Until then any thread may learn, under the next.
   std::mutex learning_;
   std::mutex mutex_;

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "base/core/compress.h"
 #include "base/core/failure.h"
+#include "base/sim/instant_etcd.h"
 #include "base/sim/world.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/local_answerer.h"
@@ -13,39 +15,21 @@ namespace {
 
 using results::IncidentLog;
 
-struct FakeEtcd {
-  MetaStore::Outcome operator()(const MetaStore::Transaction& transaction) {
-    if (down) throw Error("etcd does not answer");
-    const bool applied = std::ranges::all_of(transaction.conditions, [&](const auto& condition) {
-      const auto at = keys.find(condition.key);
-      return condition.revision == (at == keys.end() ? 0 : at->second.revision);
-    });
-    ++revision;
-    for (const auto& [key, value] : transaction.writes) {
-      if (applied && value) keys[key] = {key, *value, revision};
-      if (applied && !value) keys.erase(key);
-    }
-    MetaStore::Outcome outcome{applied, revision};
-    for (const std::string& prefix : transaction.reads) {
-      for (const auto& [key, entry] : keys) {
-        if (key.starts_with(prefix)) outcome.entries.push_back(entry);
-      }
-    }
-    return outcome;
-  }
-
-  std::map<std::string, MetaStore::Entry> keys;
-  int64_t revision = 0;
-  bool down = false;
-};
-
 // Its summaries can be made to say something else, as thinning or another release would.
 struct ChangingResults : FakeResults {
   Summary Summarize(WindowRange range) override {
-    return FakeResults::Summarize(blurred ? Around(range, kMinuteWindows) : range);
+    return FakeResults::Summarize({range.begin + (blurred ? Length(range) / 4 : 0), range.end});
+  }
+
+  std::vector<WindowInfo> Windows(WindowRange range,
+                                  const EntryLatencies::Wanted& wanted = {}) override {
+    if (Meet(range, unreadable))
+      throw ResultsUnknown(Common(range, unreadable), "they are unknown");
+    return FakeResults::Windows(range, wanted);
   }
 
   bool blurred = false;
+  WindowRange unreadable;
 };
 
 // As if a search crashed whenever its range has one of the `poisoned` windows.
@@ -54,7 +38,8 @@ struct Fragile : LocalAnswerer {
 
   Page Ask(const Question& question) override {
     const auto range = question.parameters.find("range");
-    if (question.name == "incidents" && poisoned.end != 0 &&
+    if (question.name == "incident_records" && !question.parameters.contains("incident") &&
+        poisoned.end != 0 &&
         (range == question.parameters.end() ||
          Meet(poisoned, ParseRange("range", range->second, 0, {})))) {
       throw FatalQuestion("it crashed");
@@ -66,7 +51,7 @@ struct Fragile : LocalAnswerer {
 };
 
 struct Stitcher {
-  Stitcher(FakeResults& results, FakeEtcd& etcd, const Stitcher* before = nullptr,
+  Stitcher(FakeResults& results, sim::InstantEtcd& etcd, const Stitcher* before = nullptr,
            uint64_t build = 1)
       : disk(before ? before->disk : sim::FakeDisk(world)),
         now([&] { return StartOf(results.extent.windows.end); }),
@@ -103,8 +88,32 @@ class StoredIncidents : public ::testing::Test {
   static Workload Calm() { return Calls({1, "GET /"}, 20); }
   static Workload Slow() { return Calls({1, "GET /"}, 20, 80 * kMillisecond); }
 
+  static Workload Cart(bool failing) {
+    return With(Calls({2, "GET /cart"}, 10), [=](Nanos, Request& request) {
+      if (!failing) return;
+      request.nodes[0].hop.status = Status::kFailed;
+      request.nodes[0].hop.code = 500;
+    });
+  }
+
+  // A minute at a time, as a live cluster gets them.
+  void Play(int from, int to, const std::function<void(int from, int to)>& add) {
+    for (; from < to; from += 60) {
+      add(from, std::min(from + 60, to));
+      one_.CatchUp();
+    }
+  }
+  void Play(int from, int to, const Workload& workload) {
+    Play(from, to, [&](int begin, int end) { results_.Add(workload, begin, end); });
+  }
+  size_t Stored() const {
+    return std::ranges::count_if(etcd_.keys, [](const auto& each) {
+      return each.first.starts_with("stitch/incidents/record/");
+    });
+  }
+
   ChangingResults results_;
-  FakeEtcd etcd_;
+  sim::InstantEtcd etcd_;
   Stitcher one_{results_, etcd_};
 };
 
@@ -147,7 +156,7 @@ TEST_F(StoredIncidents, AreListedOnceEachBesideOneThatGoesOn) {
   const std::vector<Json> rows = one_.List();
   ASSERT_EQ(rows.size(), 4);
   EXPECT_EQ(rows[3]["ended_ns"], nullptr);
-  EXPECT_EQ(etcd_.keys.size(), 1 + 3);
+  EXPECT_EQ(Stored(), 3);
   EXPECT_EQ(Json::parse(one_.Why(rows[3]))["ended_ns"], nullptr);
 }
 
@@ -218,6 +227,140 @@ TEST_F(StoredIncidents, ATimeThatCannotBeSearchedIsNamedAndLeftToTheNextBuild) {
   EXPECT_THAT(upgraded.log.Ask({"incidents"}).note,
               ::testing::Not(::testing::HasSubstr("upgrade")));
   EXPECT_EQ(etcd_.keys.size(), 1 + 2);
+}
+
+TEST_F(StoredIncidents, OneOfHoursIsStoredWholeUnderItsFirstId) {
+  Play(90, 600, Calm());
+  Play(600, 660, Slow());
+  const Json first = one_.List().at(1);
+  results_.Add(Slow(), 660, 7740);
+  one_.CatchUp();
+  Play(7740, 7800, Slow());
+  EXPECT_EQ(one_.List().at(1)["incident"], first["incident"]);
+  Play(7800, 8100, Calm());
+  EXPECT_EQ(Stored(), 2);
+  const std::vector<Json> rows = one_.List();
+  ASSERT_EQ(rows.size(), 2);
+  const Json why = Json::parse(one_.Why(first));
+  for (const char* key : {"incident", "verdict", "began_ns", "ended_ns"})
+    EXPECT_EQ(why[key], rows[1][key]);
+  EXPECT_EQ(why["incident"], first["incident"]);
+  EXPECT_NEAR(Seconds(why["range"]["from_ns"]), 600, 260);
+  EXPECT_NEAR(Seconds(why["ended_ns"]), 7800, 2);
+}
+
+// A rise lasts from 200 to 500 s, and another endpoint fails for 20 s from the parameter on.
+class OverlappingIncidents : public StoredIncidents, public ::testing::WithParamInterface<int> {
+ protected:
+  void Add(int from, int to) {
+    for (int at = from; at < to; at += 2) {
+      Workload search = at >= 200 && at < 500 ? Slow() : Calm();
+      Workload cart = Cart(at >= GetParam() && at < GetParam() + 20);
+      search.seed = cart.seed = at;
+      results_.Add(search, at, at + 2).Add(cart, at, at + 2);
+    }
+  }
+  static int Count(const std::vector<Json>& rows, const char* word) {
+    return std::ranges::count_if(rows, [&](const Json& row) {
+      return row["verdict"].get<std::string>().find(word) != std::string::npos;
+    });
+  }
+};
+
+TEST_P(OverlappingIncidents, AreListedOnceAndOpenThemselvesEverAfter) {
+  std::map<std::string, const char*> words;  // Of each id.
+  for (int now = 150; now <= 810; now += 60) {
+    Add(now - 60, now);
+    const std::vector<Json> rows = one_.CatchUp().List({{"range", Between(120, now)}});
+    SCOPED_TRACE(fmt::format("at {}: {}", now, Json(rows).dump()));
+    EXPECT_EQ(Count(rows, " rose "), now > 200 ? 1 : 0);
+    EXPECT_EQ(Count(rows, " fail"), now > GetParam() ? 1 : 0);
+    for (const Json& row : rows)
+      words.try_emplace(row["incident"], Count({row}, " rose ") > 0 ? " rose " : " fail");
+    for (const auto& [id, word] : words)
+      EXPECT_EQ(Count({Json::parse(one_.Why({{"incident", id}}))}, word), 1) << id << word;
+    if (now > 300) EXPECT_EQ(Count(one_.List({{"range", Between(150, 280)}}), " rose "), 1);
+  }
+  EXPECT_THAT(etcd_.keys, ::testing::SizeIs(1 + Stored())) << "none is left open";
+}
+
+INSTANTIATE_TEST_SUITE_P(Failures, OverlappingIncidents, ::testing::Values(188, 196, 230, 490),
+                         ::testing::PrintToStringParamName());
+
+TEST_F(StoredIncidents, AnIdThatNamesNoneIsAnError) {
+  Play(90, 600, Calm());
+  Play(600, 630, Slow());
+  ListedIncident other = ListedIncident::Parse(one_.List().at(0)["incident"]);
+  ListedIncident later = other;
+  other.part += 1;
+  later.began += 3 * kMinuteWindows;
+  for (const ListedIncident& id : {other, later}) {
+    EXPECT_THROW(one_.Why({{"incident", id.Text()}}), NotFound);
+    EXPECT_THROW(one_.log.Ask({"why", {{"incident", id.Text()}, {"range", Between(590, 630)}}}),
+                 NotFound);
+    EXPECT_THROW(one_.log.Ask({"why", {{"incident", id.Text()}, {"baseline", Between(0, 50)}}}),
+                 NotFound);
+  }
+}
+
+TEST_F(StoredIncidents, ATimeThatCannotBeReadIsNamedAndSearchedWhenItCan) {
+  results_.Add(Calm(), 90, 120);
+  results_.unreadable = Workload::Windows(0, 110);
+  Play(120, 900, Calm());
+  Play(900, 930, Slow());
+  Play(930, 1300, Calm());
+  EXPECT_EQ(Stored(), 1) << "the later one does not wait";
+  EXPECT_THAT(one_.log.Ask({"incidents"}).note, ::testing::HasSubstr("could not be read"));
+  const int64_t mark = etcd_.keys["stitch/incidents/mark"].revision;
+  for (int turn = 0; turn < 5; ++turn) one_.CatchUp();
+  EXPECT_EQ(etcd_.keys["stitch/incidents/mark"].revision, mark) << "a failed try writes nothing";
+
+  results_.unreadable = {};
+  for (int turn = 0; turn < 3; ++turn) one_.CatchUp();
+  EXPECT_EQ(Stored(), 2);
+  EXPECT_EQ(etcd_.keys.size(), 1 + 2);
+  EXPECT_NEAR(Seconds(one_.List({{"range", Between(50, 75)}}).at(0)["ended_ns"]), 90, 1);
+}
+
+TEST_F(StoredIncidents, ALongOneIsNotStoredWhileItsStartCannotBeRead) {
+  Play(90, 400, Slow());
+  results_.unreadable = Workload::Windows(30, 100);
+  Play(400, 1000, Slow());
+  Play(1000, 1400, Calm());
+  EXPECT_EQ(Stored(), 0);
+  results_.unreadable = {};
+  for (int turn = 0; turn < 3; ++turn) one_.CatchUp();
+  const std::vector<Json> rows = one_.List();
+  ASSERT_EQ(rows.size(), 1);
+  EXPECT_EQ(Stored(), 1);
+  EXPECT_NEAR(Seconds(rows[0]["began_ns"]), 60, 1);
+  EXPECT_NEAR(Seconds(rows[0]["ended_ns"]), 1000, 2);
+}
+
+TEST_F(StoredIncidents, AStopOfHoursKeepsItsIdAndItsExactTimes) {
+  results_.Add(Calm(), 90, 9001).extent.windows.end += kMinuteWindows;
+  results_.extent.final_before = results_.extent.windows.end;
+  const Json early = one_.CatchUp().List().back();
+  ASSERT_EQ(early["state"], "stopped");
+  EXPECT_EQ(Json::parse(one_.Why(early))["state"], "stopped");
+  Play(16003, 16400, Calm());
+  EXPECT_EQ(Stored(), 2);
+  const std::vector<Json> rows = one_.List();
+  ASSERT_EQ(rows.size(), 2);
+  EXPECT_NEAR(Seconds(rows[1]["began_ns"]), 9001, 1);
+  EXPECT_NEAR(Seconds(rows[1]["ended_ns"]), 16003, 1);
+  EXPECT_EQ(Json::parse(one_.Why(early))["verdict"], rows[1]["verdict"]);
+}
+
+TEST_F(StoredIncidents, ThoseOf060OpenAndAreListedOnce) {
+  Play(90, 400, Calm());
+  const std::vector<Json> rows = one_.List();
+  const std::string why = one_.Why(rows.at(0));
+  etcd_.keys.rbegin()->second.value = Compress(rows[0].dump() + '\n' + why);
+  results_.blurred = true;
+  Stitcher upgraded(results_, etcd_);
+  EXPECT_EQ(upgraded.CatchUp().List(), rows);
+  EXPECT_EQ(upgraded.Why(rows[0]), why);
 }
 
 TEST_F(StoredIncidents, ExpireWithTheirResults) {
