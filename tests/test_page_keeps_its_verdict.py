@@ -1,10 +1,12 @@
 """Saving, linking and looking closer leave the verdict that is on the screen as it is."""
 
+import json
 import re
 import subprocess
 import tarfile
 from contextlib import contextmanager
 from itertools import combinations
+from urllib.request import urlopen
 
 import pytest
 from selenium.webdriver import Keys
@@ -14,6 +16,7 @@ from lab.corpus.case import CORPUS, SUFFIX
 from lab.rig.processes import running
 from lab.rig.programs import STITCH, STITCH_LAB, flags, output
 from lab.rig.waiting import wait_until
+from tests.recorded import unpack
 from tests.replays import replayed
 
 START = 1_767_225_600
@@ -92,6 +95,41 @@ def assert_links_and_saves_alike(page, address):
 def test_a_recordings_first_verdict_is_linked_and_saved_as_it_is_shown(page, tmp_path, case):
     with corpus_case(case, tmp_path) as address:
         assert_links_and_saves_alike(page, address)
+
+
+@pytest.mark.parametrize(
+    "case", ["verdicts/neighbour_with_many_threads", "verdicts/connections_turned_away"]
+)
+def test_zooming_changes_only_the_chart(page, tmp_path, case):
+    with corpus_case(case, tmp_path) as address:
+        page.open(address)
+        before = verdict(page)
+        assert after(page, lambda: page.click("Zoom to range")) == before
+
+
+def test_a_backlog_is_zoomed_and_saved_with_its_table(page, tmp_path):
+    with shown(unpack("queues_list_inline_recovery", tmp_path, None)) as address:
+        page.open(address)
+        before = verdict(page)
+        assert "jobs" in before[0]
+        assert after(page, lambda: page.click("Zoom to range")) == before
+        began = page.see("td", r"^\d\d:\d\d:\d\d to ").split()[0]
+        open_saved(page)
+        assert verdict(page) == before
+        page.see(".banner", f"^Saved verdict for .*{began}")
+        page.click("Open a long job")
+        page.see("p", "^It waited")
+
+
+@pytest.mark.parametrize("case", ["connections_no_longer_kept", "blocking_call_on_a_loop"])
+def test_a_listed_incident_opens_in_the_words_of_its_row(tmp_path, case):
+    with corpus_case(f"verdicts/{case}", tmp_path) as address:
+        api = f"{address.rstrip('/')}/api/v1"
+        rows = [json.loads(line) for line in urlopen(f"{api}/incidents")]
+        assert rows
+        for row in rows:
+            why = json.load(urlopen(f"{api}/why?incident={row['incident']}"))
+            assert why["verdict"] == row["verdict"]
 
 
 @pytest.mark.parametrize("question", ["", f"#range={WHOLE}", "#range=-3000d..now"])

@@ -166,7 +166,7 @@ interface Backlog {
   peak_wait_ns: number;
   changes: {change: string}[];
   examples: string[];
-  range: Flow;
+  range: Flow&Period;
   baseline: Flow;
 }
 

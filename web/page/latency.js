@@ -10,7 +10,7 @@ import {incidentList} from './incidents.js';
 import {changed, go} from './route.js';
 import {slot} from './slot.js';
 import {tierMap} from './tiers.js';
-import {causes, endpoints, verdict} from './verdict.js';
+import {causes, endpoints, periodOf, verdict} from './verdict.js';
 
 const SLOWEST = 8;
 const INCIDENTS_MS = 10000;  // They are listed again so often, or when the verdict changes.
@@ -123,8 +123,8 @@ function actions(route, map, why, typed, peered) {
       peered && link(changed({...against, host}), 'a.button', `Compare ${host} with its peers`);
   if (range.requests === 0)
     return [...why.stopped || why.hung > 0 ? [save, permalink] : [], clear, ...filters];
-  const margin = range.to_ns - range.from_ns;
-  const around = rangeText({from_ns: range.from_ns - margin, to_ns: range.to_ns + margin});
+  const {from_ns, to_ns} = periodOf(why);
+  const around = rangeText({from_ns: 2 * from_ns - to_ns, to_ns: 2 * to_ns - from_ns});
   const fixed = {
     range: rangeText(range),
     baseline: baseline.requests ? rangeText(baseline) : '',
@@ -137,10 +137,11 @@ function actions(route, map, why, typed, peered) {
           changed({...fixed, ...over, baseline: rangeText(before)}), 'a.button',
           'Compare with yesterday') :
       set(el('button', 'No results from yesterday'), {disabled: true});
+  // Only the chart changes, and not the question.
+  const zoomed = {...over.range && !why.backlogs ? over : asked, span: around};
   return [
-    yesterday, peers,
-    link(changed({...over.range ? over : fixed, span: around}), 'a.button', 'Zoom to range'), save,
-    permalink, clear, ...filters
+    yesterday, peers, link(changed(zoomed), 'a.button', 'Zoom to range'), save, permalink, clear,
+    ...filters
   ];
 }
 
@@ -388,7 +389,12 @@ export function latencyView(route) {
     slots.banners.show(map, status, asOf);
     chart.show(map, {});
     /** @type {Why} */
-    const why = await explained;
+    const why = await explained.catch(error => {
+      // The incident need not show at another percentile, and its range is then explained.
+      if (error.status === 404 && incident && range && percentile)
+        location.replace(changed({incident: ''}));
+      throw error;
+    });
     // The map and the slowest requests follow the verdict's entry tier.
     if (shown !== (why.entry ?? '') && !why.peers) {
       shown = why.entry ?? '';

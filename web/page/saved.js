@@ -8,7 +8,7 @@ import {HeatmapChart, heatmapKey} from './heatmap.js';
 import {requestView} from './request.js';
 import {currentRoute} from './route.js';
 import {tierMap} from './tiers.js';
-import {causes, endpoints, verdict} from './verdict.js';
+import {causes, endpoints, periodOf, verdict} from './verdict.js';
 
 const main = /** @type {HTMLElement} */ (document.querySelector('main'));
 
@@ -18,11 +18,12 @@ async function overview(why) {
   const blame = (await askList('blame', {})).rows;
   const slowest = (await askList('requests', {})).rows;
   const chart = new HeatmapChart(() => {});
-  chart.show(map, {baseline: why.baseline, range: why.range});
+  chart.show(map, {baseline: why.baseline, range: periodOf(why)});
   return el(
       'div.view', verdict(why, map, []),
       card('Latency', chart.element, failureChart(map), heatmapKey()),
-      why.causes.length > 0 && card('Causes of the rise', causes(why, false)),
+      (why.causes.length > 0 || !!why.backlogs) &&
+          card(why.causes.length > 0 ? 'Causes of the rise' : 'Backlogs', causes(why, false)),
       card('Tiers', tierMap(blame, why, why.range.requests, '')),
       !!why.endpoints?.length && card('Endpoints', endpoints(why.endpoints)),
       slowest.length > 0 && card('Slowest requests in the range', requestList(slowest)));
@@ -40,10 +41,11 @@ async function show() {
   const inside = !!currentRoute().request;
   const body = await (inside ? request() : overview(why))
                    .catch(error => el('div.banner.bad', error.message));
-  document.title = `${days(why.range)} ${during(why.range)} UTC · stitch`;
+  const time = `${days(periodOf(why))} ${during(periodOf(why))} UTC`;
+  document.title = `${time} · stitch`;
   fill(
       main,
-      el('div.banner.plain', `Saved verdict for ${days(why.range)} ${during(why.range)} UTC.`,
+      el('div.banner.plain', `Saved verdict for ${time}.`,
          inside && link('#', 'a.way-out', 'Back to the verdict')),
       body);
   // No other question can be asked here.

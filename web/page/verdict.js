@@ -45,6 +45,12 @@ function trust(why, map, late) {
   ]);
 }
 
+/**
+ * The time that the verdict's sentence is about.
+ * @type {(why: Why) => Period}
+ */
+export const periodOf = why => why.of_requests && why.backlogs?.[0].range || why.range;
+
 /** @param {OtherRise} rise */
 function otherRise(rise) {
   const href = changed({

@@ -61,8 +61,8 @@ Page AnswersFor(Answerer& answerer, const Question& question) {
   };
   const Nanos from = why["range"]["from_ns"];
   const Nanos to = why["range"]["to_ns"];
-  const Nanos began =
-      why["began_ns"].is_null() ? from : std::min(from, why["began_ns"].get<Nanos>());
+  const Json& start = (why.contains("of_requests") ? why["backlogs"][0] : why)["began_ns"];
+  const Nanos began = start.is_null() ? from : std::min(from, start.get<Nanos>());
   if (from >= to) throw NotFound("there are no results to save in that range");
   const Nanos margin = std::max(to - began, 90 * kSecond);
   const auto over = [&](const char* name, Nanos begin, Nanos end) {
@@ -79,6 +79,9 @@ Page AnswersFor(Answerer& answerer, const Question& question) {
   for (const Json& request : ask("requests", slowest)) ids.push_back(request["id"]);
   for (const Json& cause : why["causes"])
     ids.insert(ids.end(), cause["examples"].begin(), cause["examples"].end());
+  for (const Json& backlog : why.value("backlogs", Json::array())) {
+    if (!backlog["examples"].empty()) ids.push_back(backlog["examples"][0]);
+  }
   // A request can be huge, so it is not parsed.
   const auto rooms = std::make_shared<std::vector<AnswerRoom::Reservation>>();
   Page all{.lines = answers.dump(), .room = rooms};
