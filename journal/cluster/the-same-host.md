@@ -12,7 +12,7 @@ The first plan was to replace each name by the id. It fails in three ordinary ca
 
 So `IsSameHost` asks that two of key, name and machine agree. No ordinary event changes more than one. A name that two collectors have used at one time has no vote, and an unknown machine votes yes.
 
-`HostTraits` keeps the three private, so code that holds one can compare it only by that rule. Names are still plain strings in the protocol's messages, since they are printed and operators type them. So a new comparison of `tenure.host()` would still compile.
+`HostId` is a type of its own, so it cannot be mixed up with a stream, an enrolment or the hash of a name. `HostTraits` keeps the three private, so code that holds one can compare it only by that rule. Names are still plain strings in the protocol's messages, since they are printed and operators type them. So a new comparison of `tenure.host()` would still compile.
 
 ## What a name alone may still do
 
@@ -27,4 +27,5 @@ It ends the `missing` period and the absence of a host that the cluster has *giv
 
 - A clone with the same key *and* name that starts while its original is stopped passes for a spool that has moved.
 - A clone that keeps the firmware's id still passes for a reboot. Parking the stream in place of ending it was considered, and not built: every real reboot would then count its crash a day late, or wait for an operator.
+- A collector that ends cleanly while etcd is down is still awaited like a dead host. Its events are only in its spool, so giving it up would make its requests final in pieces. No fix was built.
 - `ending`, the gaps and the successor's marks still change outside the table in `life.cc`.

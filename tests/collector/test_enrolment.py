@@ -188,7 +188,7 @@ def test_neither_the_shared_certificate_nor_one_from_before_a_restore_sends_as_a
             await_line(tmp_path / "web", "from before the cluster was restored")
             [host] = wait_until(lambda: cluster.json("status")["hosts"], "the refused host")
             assert (host["host"], host["state"], host["acknowledged"]) == ("web", "refused", 0)
-            cluster.run("revoke", "db")
+            assert "no such host" in act(cluster, tmp_path / "certs/stitcher", "revoke", "db")
             assert enrol(cluster, "web", web) == ""
             await_more_events(cluster, "web")
 

@@ -34,6 +34,7 @@ pb::Departure DepartureOf(const pb::Tenure& tenure) {
   departure.set_death_counted(tenure.death_counted());
   if (!tenure.host().empty()) departure.set_host(HashBytes(tenure.host()));
   departure.set_host_id(tenure.host_id());
+  departure.set_enrolment(tenure.enrolment());
   return departure;
 }
 

@@ -107,7 +107,7 @@ bool IsUnvouched(const pb::OpenRequest& request, const pb::OpenRequest::Stream& 
 pb::OpenRequest WithNamesApart(pb::OpenRequest request, const HostNames& enrolled) {
   for (pb::OpenRequest::Stream& stream : *request.mutable_streams()) {
     if (request.host_id() != 0 && IsUnvouched(request, stream) && enrolled.contains(stream.host()))
-      stream.set_host(NameApart(stream.host(), request.host_id()));
+      stream.set_host(NameApart(stream.host(), HostId{request.host_id()}));
   }
   return request;
 }
@@ -622,8 +622,8 @@ void Enroller::Finish(Round& round, bool ok) {
     const pb::OpenRequest& request = call.request;
     const uint64_t enrolment = request.enrolment();
     if (FindById(control_.state().revoked(), enrolment) && !IsBarred(enrolment, control_.state()))
-      heard_.NoteRefused(
-          {request.enrolled_as(), request.host_id(), enrolment, request.origin().machine()});
+      heard_.NoteRefused({request.enrolled_as(), HostId{request.host_id()}, enrolment,
+                          request.origin().machine()});
     call.respond(Pack(ok ? call.reply : Reply(pb::OpenReply::RETRY, "etcd is unreachable")));
   }
   running_ = false;

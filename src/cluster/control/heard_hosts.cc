@@ -185,7 +185,7 @@ void HeardHosts::NoteRefused(const RefusedCaller& caller) {
   pb::HeardList::Host host;
   Refused& refused = *host.mutable_refused();
   refused.set_host(caller.host);
-  refused.set_host_id(caller.id);
+  refused.set_host_id(Number(caller.id));
   refused.set_enrolment(caller.enrolment);
   refused.set_machine(caller.machine);
   const Key key{Kind::kRefused, RefusalId(refused)};

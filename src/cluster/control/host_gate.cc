@@ -17,7 +17,7 @@ Head HeadOf(const Message& message) {
 struct Caller {
   const Control& control;
   const std::optional<HostIdentity>& own;
-  HostId id = 0;  // Of its key, if it has one.
+  HostId id = kNoHost;  // Of its key, if it has one.
 
   // These give the reason for a refusal, or nothing.
   std::string FaultOfName(const std::string& name) const {
@@ -27,7 +27,7 @@ struct Caller {
   }
 
   std::string FaultOf(const pb::Tenure& tenure) const {
-    if (tenure.host_id() != 0) return tenure.host_id() == id ? "" : "the stream is another host's";
+    if (tenure.host_id() != 0) return HostOf(tenure) == id ? "" : "the stream is another host's";
     return !own && tenure.own_certificate() ? RefusalOfShared(tenure.host())
                                             : FaultOfName(tenure.host());
   }
@@ -38,7 +38,7 @@ struct Caller {
     const pb::Tenure* tenure = control.TenureOf(stream);
     if (!tenure && left != former.end()) tenure = &*left;
     const std::string fault = tenure ? FaultOf(*tenure) : "";
-    return fault.empty() && id == 0 ? FaultOfName(name) : fault;
+    return fault.empty() && id == kNoHost ? FaultOfName(name) : fault;
   }
 
   // The slicer takes the host's name from the batches.
@@ -70,7 +70,7 @@ void Open(const Caller& caller, bool certified, const Network::Handler& handler,
     if (!refusal.error().empty()) return respond(Pack(refusal));
   }
   open.DiscardUnknownFields();  // The key goes no further.
-  open.set_host_id(caller.id);
+  open.set_host_id(Number(caller.id));
   open.set_certificate(caller.own  ? pb::OpenRequest::OWN
                        : certified ? pb::OpenRequest::SHARED
                                    : pb::OpenRequest::OTHER);
@@ -87,7 +87,7 @@ void Report(const Caller& caller, const std::vector<StreamId>& streams, Head hea
   for (const StreamId stream : streams) Require(caller.FaultOf(stream, head.host()));
   if (caller.own && caller.own->host == head.host()) return handler(Pack(head), respond);
   FindEnrolled(caller.control, {head.host()}, [=, id = caller.id](const auto& enrolled) mutable {
-    if (!enrolled || (!enrolled->empty() && id == 0)) return respond({});
+    if (!enrolled || (!enrolled->empty() && id == kNoHost)) return respond({});
     if (!enrolled->empty()) head.set_host(NameApart(head.host(), id));
     handler(Pack(head), respond);
   });
@@ -115,8 +115,9 @@ void HostGate::Admit(std::string_view method, const Handler& handler, Message re
   const bool certified = certificate.own || certificate.shared;
   const auto shown = HeadOf<pb::Credentials>(request);
   if (!certified && shown.key().empty()) return handler(std::move(request), std::move(respond));
-  const Caller caller{control_, certificate.own, shown.key().empty() ? 0 : IdOfKey(shown.key())};
-  if (caller.id != 0) respond = Witness(shown, std::move(respond));
+  const Caller caller{control_, certificate.own,
+                      shown.key().empty() ? kNoHost : IdOfKey(shown.key())};
+  if (caller.id != kNoHost) respond = Witness(shown, std::move(respond));
   if (caller.own) RequireValid(*caller.own, caller.id, shown.machine(), method, request);
   if (method == kOpenMethod) return Open(caller, certified, handler, std::move(request), respond);
   if (certified && method == kAccountMethod) {
@@ -173,6 +174,7 @@ void HostGate::RequireValid(const HostIdentity& own, HostId host, uint64_t machi
   const pb::ControlState& state = control_.state();
   if (state.version() == 0)
     throw Error("the stitcher is starting, and cannot check certificates yet");
+  if (IsBarredByName(own, control_)) throw Error("{}", RefusalOfRevoked(own.host));
   const bool revoked = FindById(state.revoked(), own.enrolment) != nullptr;
   if (!revoked && AdmitsEra(own.era, state)) return;
   const bool passing = method == kExpectMethod;

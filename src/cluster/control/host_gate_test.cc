@@ -5,6 +5,7 @@
 #include "base/sim/world.h"
 #include "cluster/control/identity.h"
 #include "cluster/control/registrar.h"
+#include "trace/protocol/enrol.pb.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -39,7 +40,7 @@ class Gate : public testing::Test, public Network {
       keyed.set_id(kKeyed);
       keyed.set_stream(kKeyed);
       keyed.set_host("www");
-      keyed.set_host_id(IdOfKey("own"));
+      keyed.set_host_id(Number(IdOfKey("own")));
       edit.registry.push_back({"stitch/enrolled/2/db", "\x09........"});
       edit.state.add_revoked()->set_id(kRevoked);
       return true;
@@ -94,6 +95,33 @@ TEST_F(Gate, PassesOnlyItsCertificatesNameAndStreamsToACallerWithNoKey) {
       EXPECT_EQ(Passes(kReceiptsMethod, Pack(receipts)), own) << stream << host;
     }
   }
+}
+
+TEST_F(Gate, RefusesANameThatAnEarlierReleaseBarredWithNoRecordOfItsKey) {
+  Control& control = machine_.program<Control>();
+  const auto bar = [&](bool lifted) {
+    control.Update(
+        [lifted](Control::Edit& edit) {
+          pb::Enrolment barred, later;
+          barred.set_id(Number(IdOfName("web")));
+          barred.set_state(pb::Enrolment::BARRED);
+          later.set_id(9);
+          edit.registry.push_back({"stitch/enrolled/3/web", barred.SerializeAsString()});
+          edit.registry.push_back({"stitch/enrolled/3/web/9", later.SerializeAsString()});
+          pb::ControlState::Revoked revoked;
+          revoked.set_id(barred.id());
+          revoked.set_new_key(lifted);
+          InsertById(*edit.state.mutable_revoked(), revoked);
+          return true;
+        },
+        [](bool) {});
+    world_.RunFor(kSecond);
+  };
+  bar(false);
+  EXPECT_FALSE(Passes(kClockMethod, {}, {HostIdentity{"web", 1}}));
+  EXPECT_TRUE(Passes(kClockMethod, {}, {HostIdentity{"web", 9}})) << "it has enrolled since";
+  bar(true);
+  EXPECT_TRUE(Passes(kClockMethod, {}, {HostIdentity{"web", 1}}));
 }
 
 TEST_F(Gate, LooksAtEachBatchOfAnAppend) {

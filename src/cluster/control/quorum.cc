@@ -107,7 +107,7 @@ bool Quorum::HasAllCollectors() const {
   return !witnesses_.empty() &&
          std::ranges::all_of(control_.state().roster(), [&](const pb::Tenure& tenure) {
            return tenure.ending() != pb::NOT_ENDED || IsPassed(tenure) ||
-                  witnesses_.contains(tenure.host_id());
+                  witnesses_.contains(HostOf(tenure));
          });
 }
 

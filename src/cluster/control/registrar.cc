@@ -5,6 +5,7 @@
 
 #include "base/core/log.h"
 #include "base/core/number.h"
+#include "cluster/control/departures.h"
 #include "cluster/control/life.h"
 #include "cluster/control/meta_reads.h"
 #include "cluster/control/restores.h"
@@ -86,17 +87,41 @@ void ForgetOldest(const Control& control, StateLog::Writes& writes) {
   for (const Record& record : records) writes.push_back({record.key});
 }
 
+// The record of a name that a release up to 0.5.0 has barred, unless that was lifted since.
+std::optional<pb::Enrolment> BarOf(const std::string& name, const Control& control) {
+  const auto& keys = control.registry().keys();
+  const auto found = keys.find(PrefixOf(name));
+  pb::Enrolment enrolment;
+  if (found == keys.end() || !enrolment.ParseFromString(found->second) ||
+      enrolment.state() != pb::Enrolment::BARRED)
+    return std::nullopt;
+  const Revoked* revoked = FindById(control.state().revoked(), enrolment.id());
+  return revoked && !revoked->new_key() ? std::optional(enrolment) : std::nullopt;
+}
+
+// The enrolments that the host with that id used for streams which have left the roster.
+std::map<uint64_t, HostId> EnrolmentsOfStopped(const std::string& id, const Registry& registry) {
+  std::map<uint64_t, HostId> found;
+  pb::Departure departure;
+  for (const MetaStore::Entry& entry : registry.Read(kDeparturePrefix)) {
+    if (!departure.ParseFromString(entry.value) || departure.enrolment() == 0) continue;
+    const HostId host{departure.host_id()};
+    if (host != kNoHost && IdText(host) == id) found[departure.enrolment()] = host;
+  }
+  return found;
+}
+
 // An enrolment that `revoke` may mean.
 struct Candidate {
   const Record* record = nullptr;
-  HostId host = 0;  // If one is known to use it, and that one's latest name.
+  HostId host = kNoHost;  // If one is known to use it, and that one's latest name.
   std::string name;
   bool called = false;  // The operator has given the name or the id of that host.
 };
 using Candidates = std::map<uint64_t, Candidate>;
 
 // Those that are revoked already are meant only if there is no other.
-Candidates FindCandidates(const std::string& word, const Records& records,
+Candidates FindCandidates(const std::string& word, const Records& records, const Registry& registry,
                           const pb::ControlState& state) {
   Candidates all;
   for (const Record& record : records) {
@@ -105,6 +130,11 @@ Candidates FindCandidates(const std::string& word, const Records& records,
   }
   // A name that a host has had counts only until it has another. Its clones may have several.
   std::set<uint64_t> meant;
+  for (const auto& [enrolment, host] : EnrolmentsOfStopped(word, registry)) {
+    Candidate& candidate = all[enrolment];
+    candidate = {candidate.record, host, candidate.record ? candidate.record->name : "", true};
+    meant.insert(enrolment);
+  }
   const auto add = [&](const auto& user, bool current) {
     if (user.enrolment() == 0 || meant.contains(user.enrolment())) return;
     Candidate& candidate = all[user.enrolment()];
@@ -138,12 +168,26 @@ std::string Ambiguity(const Candidates& candidates, const pb::ControlState& stat
   std::set<std::string> hosts;
   for (const auto& [id, one] : candidates) {
     if (FindById(state.revoked(), id)) continue;
-    hosts.insert(one.host != 0 ? fmt::format("{} (in `stitch status`)", IdText(one.host))
-                               : fmt::format("{} (a certificate that is not in use)", IdText(id)));
+    hosts.insert(one.host != kNoHost
+                     ? fmt::format("{} (in `stitch status`)", IdText(one.host))
+                     : fmt::format("{} (a certificate that is not in use)", IdText(id)));
   }
   if (hosts.size() <= 1) return "";
   return fmt::format("{} hosts have that name, so give an id: {}", hosts.size(),
                      fmt::join(hosts, ", "));
+}
+
+std::string WhyUnknown(const std::string& word, const Records& records,
+                       const pb::ControlState& state) {
+  const auto former = std::ranges::find(records, word, &Record::name);
+  if (former != records.end()) {
+    return fmt::format("that host has since enrolled under another name, so give that name or {}",
+                       IdText(former->enrolment.id()));
+  }
+  return fmt::format(
+      "no such host has been enrolled{}. For one that has not sent lately, give the "
+      "name that it enrolled",
+      ListRestores(state).empty() ? "" : ", or the restore has taken its record");
 }
 
 // Stops waiting for whoever sends with that enrolment.
@@ -163,16 +207,11 @@ void RetireUsers(uint64_t enrolment, const Record* record, pb::ControlState& sta
 }
 
 // Certificates that ran out before `past` need not be listed any longer.
-pb::EnrolReply Revoke(const pb::RevokeRequest& request, const Records& records, Nanos past,
-                      pb::ControlState& state) {
-  const Candidates candidates = FindCandidates(request.host(), records, state);
-  if (candidates.empty()) {
-    if (std::ranges::count(records, request.host(), &Record::name) > 0)
-      return Reply(pb::EnrolReply::OK, "that host has since enrolled under another name");
-    if (!ListRestores(state).empty())
-      return Reply(pb::EnrolReply::OK, "it has not enrolled since the restore, and so is refused");
-    return Reply(pb::EnrolReply::REFUSED, "no such host has been enrolled");
-  }
+pb::EnrolReply Revoke(const pb::RevokeRequest& request, const Records& records,
+                      const Registry& registry, Nanos past, pb::ControlState& state) {
+  const Candidates candidates = FindCandidates(request.host(), records, registry, state);
+  if (candidates.empty())
+    return Reply(pb::EnrolReply::REFUSED, WhyUnknown(request.host(), records, state));
   if (const std::string fault = Ambiguity(candidates, state); !fault.empty())
     return Reply(pb::EnrolReply::REFUSED, fault);
   auto& list = *state.mutable_revoked();
@@ -186,11 +225,11 @@ pb::EnrolReply Revoke(const pb::RevokeRequest& request, const Records& records, 
   reply.set_roster_revision(state.roster_revision());
   for (const auto& [id, one] : candidates) {
     // Only its certificate has that name, so the host that now has another may not be meant.
-    const bool renamed = one.host != 0 && !one.called;
+    const bool renamed = one.host != kNoHost && !one.called;
     Revoked revoked;
     revoked.set_id(id);
     revoked.set_expiry(one.record ? one.record->enrolment.expiry() : INT64_MAX);
-    revoked.set_name(HashBytes(one.host != 0 ? one.name : one.record->name));
+    revoked.set_name(HashBytes(one.host != kNoHost ? one.name : one.record->name));
     revoked.set_new_key(request.new_key() || renamed);
     if (!revoked.new_key()) RetireUsers(id, one.record, state, reply);
     if (renamed && !request.new_key()) {
@@ -215,6 +254,13 @@ std::string RefusalOfRevoked(const std::string& host) {
 bool IsBarred(uint64_t enrolment, const pb::ControlState& state) {
   const Revoked* revoked = FindById(state.revoked(), enrolment);
   return revoked && (!revoked->new_key() || revoked->replaced());
+}
+
+bool IsBarredByName(const HostIdentity& certificate, const Control& control) {
+  return BarOf(certificate.host, control) &&
+         std::ranges::none_of(
+             Parse(control.registry().Read(PrefixOf(certificate.host))),
+             [&](const Record& record) { return record.enrolment.id() == certificate.enrolment; });
 }
 
 void FindEnrolled(const Control& control, const HostNames& names,
@@ -306,10 +352,12 @@ void Registrar::Enrol(const pb::EnrolRequest& request, const std::string& vouche
       writes.push_back({record.key, record.enrolment.SerializeAsString()});
     }
   }
-  if (const Revoked* revoked = FindById(control_.state().revoked(), own.enrolment.id())) {
-    if (revoked->new_key()) return respond(Pack(Reply(pb::EnrolReply::OK)));
+  const Revoked* revoked = FindById(control_.state().revoked(), own.enrolment.id());
+  if (revoked && revoked->new_key()) return respond(Pack(Reply(pb::EnrolReply::OK)));
+  // If a name was barred with no key, any key that the cluster does not know may be the one.
+  const std::optional<pb::Enrolment> bar = BarOf(own.name, control_);
+  if (revoked || (bar && bar->public_key().empty() && own.key.empty()))
     throw Error("the host has been revoked. `stitch revoke --new-key` lets it enrol again");
-  }
   pb::EnrolReply reply = Reply(pb::EnrolReply::OK);
   reply.set_certificate(authority.sign(
       {request.host(), own.enrolment.id(), CurrentEra(control_.state())}, request.public_key()));
@@ -339,7 +387,7 @@ void Registrar::Revoke(const pb::RevokeRequest& request, const Network::Respond&
   const auto revoke = [=, this](Control::Edit& edit) {
     // One clock that is fast must not bring a certificate back.
     const Nanos past = std::min(loop_.Wall(), StartOf(control_.seal().sealed_before()));
-    *reply = stitch::Revoke(request, records, past, edit.state);
+    *reply = stitch::Revoke(request, records, control_.registry(), past, edit.state);
     edit.durable = true;
     return reply->status() == pb::EnrolReply::OK;
   };

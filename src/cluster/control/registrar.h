@@ -15,6 +15,9 @@ std::string RefusalOfRevoked(const std::string& host);
 // Whether the enrolment is revoked, and no new key is expected in its place.
 bool IsBarred(uint64_t enrolment, const pb::ControlState& state);
 
+// Releases up to 0.5.0 barred a name, and with it the certificates of which they had no record.
+bool IsBarredByName(const HostIdentity& certificate, const Control& control);
+
 // Those of `names` that some host's own certificate has. Nothing if the store does not answer.
 void FindEnrolled(const Control& control, const HostNames& names,
                   std::function<void(std::optional<HostNames>)> done);

@@ -49,12 +49,12 @@ std::vector<std::string> AddressesOf(const pb::ControlState& state);
 
 // Of a tenure, or of anything else with a name and the id of a key.
 HostId HostOf(const auto& entry) {
-  return entry.host_id() != 0 ? entry.host_id() : IdOfName(entry.host());
+  return entry.host_id() != 0 ? HostId{entry.host_id()} : IdOfName(entry.host());
 }
 
 // It stands in for a stream's id. A host with no machine has its own.
 inline uint64_t RefusalId(const pb::ControlState::Refused& refused) {
-  return HostOf(refused) + refused.machine();
+  return Number(HostOf(refused)) + refused.machine();
 }
 
 inline bool Serves(const pb::Tenure& tenure, NodeId node) {

@@ -34,7 +34,7 @@ void DescribeHost(const Control& control, const Peers& peers, const pb::Tenure& 
                   pb::ClusterStatus::Host& host) {
   const pb::ControlState& state = control.state();
   host.set_host(tenure.host());
-  host.set_id(HostOf(tenure));
+  host.set_id(Number(HostOf(tenure)));
   host.set_stream(tenure.stream());
   host.set_state(StateName(tenure, peers));
   host.set_owner(AddressOf(state, tenure.owner()));
@@ -79,11 +79,11 @@ void DescribeHost(const Control& control, const Peers& peers, const pb::Tenure& 
 void DescribeRefused(const pb::ControlState::Refused& refused, pb::ClusterStatus& status) {
   auto& hosts = *status.mutable_hosts();
   const auto open = std::ranges::find_if(hosts, [&](const pb::ClusterStatus::Host& host) {
-    return host.id() == HostOf(refused) && host.state() == "open";
+    return HostId{host.id()} == HostOf(refused) && host.state() == "open";
   });
   pb::ClusterStatus::Host& host = open == hosts.end() ? *hosts.Add() : *open;
   if (host.id() == 0) host.set_host(refused.host());
-  host.set_id(HostOf(refused));
+  host.set_id(Number(HostOf(refused)));
   host.set_state("refused");
   host.set_holds_up(true);
   if (host.progress() == 0) host.set_progress(refused.since());

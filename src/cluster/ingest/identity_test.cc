@@ -306,7 +306,7 @@ class Estate {
     Run(3 * kSecond);
     pb::RetireRequest request;
     request.add_hosts(tenure.host());
-    for (const uint64_t id : {HostOf(tenure), tenure.stream(), uint64_t{0}}) {
+    for (const uint64_t id : {Number(HostOf(tenure)), tenure.stream(), uint64_t{0}}) {
       if (Order<pb::AdminReply>(kRetireMethod, request).status() != pb::AdminReply::REFUSED) break;
       request.set_hosts(0, IdText(id));
     }

@@ -1,6 +1,7 @@
 // The seal waits for a collector that has reached a stitcher and must spool, unless it is shut out.
 #include <gmock/gmock.h>
 
+#include "cluster/control/restores.h"
 #include "cluster/ingest/rig_test.h"
 #include "trace/protocol/methods.h"
 #include "trace/ship/producer_test.h"
@@ -59,11 +60,12 @@ class TurnedAway : public testing::Test {
     }
   }
 
-  void Order(std::string_view method, auto request, const std::string& host) {
+  void Order(std::string_view method, auto request, const std::string& host,
+             pb::EnrolReply::Status status = pb::EnrolReply::OK) {
     request.set_host(host);
     rig_.world.blocked.emplace("host", "node0");  // No refusal may interrupt the call.
     Run(100 * kMillisecond);
-    EXPECT_EQ(rig_.Ask<pb::EnrolReply>(rig_.node(0), method, request).status(), pb::EnrolReply::OK);
+    EXPECT_EQ(rig_.Ask<pb::EnrolReply>(rig_.node(0), method, request).status(), status);
     rig_.world.blocked.clear();
   }
 
@@ -293,6 +295,35 @@ TEST_F(TurnedAway, AHostThatIsRevokedAgainAfterARestoreIsNotAwaited) {
   Revoke("web");
   Run(15 * kSecond);
   EXPECT_TRUE(SealKeepsUp());
+}
+
+TEST_F(TurnedAway, AStoppedHostIsRevokedByItsId) {
+  shown_ = Enrol("web");
+  Start("web");
+  Run(3 * kSecond);
+  const HostId id = host_.program<Producer>().shipper.id();
+  host_.program<Producer>().next.last = true;
+  Run(8 * kSecond);
+  host_.Kill();
+  ASSERT_EQ(FirstWindowOf("web"), INT64_MAX);
+  Revoke(IdText(id));
+  Start("web");
+  Run(10 * kSecond);
+  EXPECT_EQ(FirstWindowOf("web"), INT64_MAX);
+  EXPECT_TRUE(SealKeepsUp());
+}
+
+TEST_F(TurnedAway, ARevocationThatBansNothingFails) {
+  const Task restore = BarAndCopy();
+  restore();
+  ASSERT_FALSE(ListRestores(Node().state()).empty());
+  Order(kRevokeMethod, pb::RevokeRequest(), "mistyped", pb::EnrolReply::REFUSED);
+  pb::EnrolRequest request;
+  request.set_public_key("one key");
+  Order(kEnrolMethod, request, "old");
+  request.set_former_host("old");
+  Order(kEnrolMethod, request, "new");
+  Order(kRevokeMethod, pb::RevokeRequest(), "old", pb::EnrolReply::REFUSED);
 }
 
 // Of three stitchers, the first has started anew without etcd, and has one host.

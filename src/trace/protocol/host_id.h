@@ -12,15 +12,20 @@
 
 namespace stitch {
 
-using HostId = uint64_t;
+// A type of its own, since streams, enrolments and the hashes of names are 64 bits too.
+enum class HostId : uint64_t {};
 inline constexpr HostId kNoHost{};
 
+// For a message's field.
+constexpr uint64_t Number(HostId id) { return static_cast<uint64_t>(id); }
+
 // The id may be shown to anyone, since the key cannot be worked out from it.
-inline HostId IdOfKey(std::string_view key) { return KeyedHash(key, "host") | 1; }
+inline HostId IdOfKey(std::string_view key) { return HostId{KeyedHash(key, "host") | 1}; }
 
 // A replay has no key, nor has a collector before 0.6.0. Such a host is known by its name.
-inline HostId IdOfName(std::string_view name) { return HashBytes(name) | 1; }
+inline HostId IdOfName(std::string_view name) { return HostId{HashBytes(name) | 1}; }
 
 inline std::string IdText(uint64_t id) { return fmt::format("{:016x}", id); }
+inline std::string IdText(HostId id) { return IdText(Number(id)); }
 
 }  // namespace stitch
