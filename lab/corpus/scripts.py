@@ -12,6 +12,7 @@ from lab.rig.programs import ROOT, Done
 def _run(prefix: list[str], name: str, folder: Path, **variables: str) -> Done:
     (script,) = ROOT.glob(f"tests/*/{name}.py")
     variables |= {"PYTHONPATH": str(ROOT), "STITCH_CONFIG": "", "TMPDIR": str(folder)}
+    variables["XDG_STATE_HOME"] = str(folder)
     return subprocess.run(
         [*prefix, sys.executable, "-B", str(script)],
         cwd=folder,

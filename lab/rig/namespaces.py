@@ -30,3 +30,7 @@ def keep_mounts_private() -> None:
 
 def keep_shared_memory_private() -> None:
     _unshare(0x8000000, "shared memory")
+
+
+def keep_host_name_private() -> None:
+    _unshare(0x4000000, "a host name")

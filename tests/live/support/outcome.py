@@ -1,3 +1,3 @@
 """A script's exit codes. Python ends with 1 on an error, so that means neither."""
 
-HELD, RIG_FAILED, BROKEN = 0, 2, 3
+HELD, RIG_FAILED, BROKEN, NOT_INSTALLED = 0, 2, 3, 4

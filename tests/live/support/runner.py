@@ -8,7 +8,7 @@ import pytest
 
 from lab.corpus.scripts import last_line, run_live
 from tests.known.mark import expect
-from tests.live.support.outcome import BROKEN, HELD
+from tests.live.support.outcome import BROKEN, HELD, NOT_INSTALLED
 
 # For a test that takes minutes, or that judges the timing of a live run.
 SLOW = pytest.mark.slow
@@ -31,6 +31,8 @@ def run_script(test, name):
 
 
 def judge(done):
+    if done.returncode == NOT_INSTALLED:
+        pytest.skip(last_line(done))
     if done.returncode not in (HELD, BROKEN):
         pytest.fail(f"RIG FAILED: it ended with {done.returncode}: {last_line(done)}")
     expect(done.returncode == HELD, last_line(done))
