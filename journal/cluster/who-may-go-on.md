@@ -48,3 +48,15 @@ Any member that had joined before the copy's start could end the suspicion of a 
 - Reading the code showed that an old folder proves little too: its stitcher may have been down for all of the lost time. So it takes most members, or one that has watched seals being made with no break since.
 - A collector's word is gone. We looked for a way to keep it, since it let all folders be moved at once with no entry in `missing`. But a collector whose calls fail cannot tell a stopped cluster from a cut: a firewall that rejects gives the same error as a closed port. Such a move is now listed as a restore again, as the manual says, and `readers/moved_folder` is removed.
 - A stitcher that was not put back now proves a restore, as a collector does.
+
+## What the simulation found
+
+`simulate --amnesia` wipes etcd or rolls it back beside the other faults. It also empties a member with it, moves members, and drops the replies to a stream's last batch. Its chronicle of the roster had to become a tree, since etcd's history now forks. It is a mode of its own, so that the seeds which older tests name keep their faults.
+
+- **Seed 89.** A round of comparisons waited 3 s for a dead member. Meanwhile etcd was rebuilt and wiped again, and the old answers made a sound member stop for good. A round now counts only for the loss in which it began.
+- **Seeds 192, 285 and five more of 500.** A node's registration was lost, and it took the state without it for proof of a copy of its folder. It now starts again.
+- **Seed 16.** Of two members one was emptied and then moved. Nothing shows which disk it replaces, so the other needs `drain --force`. The simulation no longer moves emptied members.
+- **Seed 900116.** A history that could not be read stops the stitcher, whose next start tries again. The message now says so.
+- **Seed 900192, not mended.** A drained node stops as soon as it reads that it has left. If etcd loses that write at once, it is a draining member again. It holds nothing, and is removed again, but it counts towards a majority until then.
+
+Folders with flipped bits are left out of this mode: a history that has lost its end counts like a whole one.

@@ -19,7 +19,8 @@ Nemesis::Nemesis(Rig& rig, Nanos duration, bool amnesia)
     : rig_(rig),
       world_(rig.world),
       end_(world_.now() + duration),
-      mean_gap_(world_.Between(500 * kMillisecond, 4 * kSecond)) {
+      mean_gap_(world_.Between(500 * kMillisecond, 4 * kSecond)),
+      amnesia_(amnesia) {
   std::vector<Fault> all = {&Nemesis::Kill,         &Nemesis::CutPower,  &Nemesis::CutPowerAtWrite,
                             &Nemesis::CutAllPower,  &Nemesis::Pause,     &Nemesis::Partition,
                             &Nemesis::Isolate,      &Nemesis::LoseEtcd,  &Nemesis::SlowDisk,
@@ -432,8 +433,16 @@ void Nemesis::RestartOnceDrained(Rig::Server& server) {
     if (world_.now() >= end_) return;
     if (!server.gone || server.usurped) return RestartOnceDrained(server);
     server.machine.Restart();
-    UndoLater([&server] {
-      Require(!server.ready(), "{} has joined again", server.machine.address());
+    UndoLater([this, &server] {
+      // If etcd has lost that it left, it is still draining, and must leave again.
+      const auto drains = [&] {
+        const pb::ClusterStatus status = server.node().Status();
+        return std::ranges::any_of(status.nodes(), [&](const pb::ClusterStatus::Node& node) {
+          return node.id() == status.answered_by() && node.draining();
+        });
+      };
+      Require(!server.ready() || (amnesia_ && drains()), "{} has joined again",
+              server.machine.address());
       server.machine.Kill();
     });
   });

@@ -75,6 +75,7 @@ class Nemesis {
   sim::World& world_;
   const Nanos end_;
   const Nanos mean_gap_;
+  const bool amnesia_;
   std::vector<Fault> faults_;
   int active_ = 0;
   Nanos calm_since_ = 0;

@@ -451,7 +451,7 @@ void Control::StartAsNew() {
 
 void Control::NoteRuins(Ruins ruins, const std::string& fault) {
   if (seen_.cluster() != 0 && (known_state().version() == 0 || options_.lone)) {
-    throw Error("it has gone back, and this folder has no copy to rebuild it from: {}", fault);
+    throw Error("it has gone back, and this folder's copy is missing or damaged: {}", fault);
   }
   if (!ruins_)
     Log("the meta store has gone back, and is rebuilt once most stitchers agree: {}", fault);
