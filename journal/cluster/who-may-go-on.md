@@ -58,5 +58,8 @@ Any member that had joined before the copy's start could end the suspicion of a 
 - **Seed 16.** Of two members one was emptied and then moved. Nothing shows which disk it replaces, so the other needs `drain --force`. The simulation no longer moves emptied members.
 - **Seed 900116.** A history that could not be read stops the stitcher, whose next start tries again. The message now says so.
 - **Seed 900192, not mended.** A drained node stops as soon as it reads that it has left. If etcd loses that write at once, it is a draining member again. It holds nothing, and is removed again, but it counts towards a majority until then.
+- **Seeds 910136 and 910415, not mended.** Each was a cluster of two that could not rebuild. In the first one member had lost its history, and in the second it had just been drained. Both need `drain --force`. Letting a member with no history wait and count as heard would mend the first, but a read error at its start would then cost its memory too.
+
+The last run, of 700 fresh seeds, had only those two.
 
 Folders with flipped bits are left out of this mode: a history that has lost its end counts like a whole one.

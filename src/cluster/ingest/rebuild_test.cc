@@ -2,8 +2,10 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "base/core/known_bug.h"
 #include "cluster/control/seal_pages.h"
 #include "cluster/ingest/rig_test.h"
+#include "cluster/store/file_names.h"
 #include "trace/protocol/methods.h"
 
 namespace stitch {
@@ -173,6 +175,45 @@ TEST_F(Rebuild, HasEachRevocationThatWasConfirmed) {
   for (int i = 1; i < rig_.nodes(); ++i) rig_.node(i).Restart();
   AwaitRebuild();
   EXPECT_EQ(StateInEtcd().revoked_size(), 1);
+}
+
+// As after a full disk, or if it was down through the upgrade from 0.5.0.
+TEST_F(Rebuild, IsAwaitedByAStitcherThatHasLostItsHistory) {
+  rig_.node(0).Kill();
+  rig_.node(0).disk().Remove(kHistoryFile);
+  for (int i = 1; i < rig_.nodes(); ++i) rig_.node(i).Kill();
+  world_.etcd = {};
+  rig_.node(0).Restart();
+  world_.RunFor(5 * kSecond);
+  KnownBug(
+      "it stops at each start until the others have rebuilt etcd, and is no part of their majority",
+      [&] { EXPECT_THAT(rig_.stops, testing::IsEmpty()); });
+}
+
+TEST(Drained, AStitcherIsNotNeededForARebuild) {
+  Rig rig({.nodes = 2, .hosts = 0});
+  // The one that stays hears nothing after the write that removes the other.
+  const pb::Member leaver = rig.state().members(0);
+  sim::Machine& stayer = *rig.world.Find(rig.state().members(1).address());
+  rig.world.on_applied = [&](const MetaStore::Transaction&) {
+    StateLog log;
+    log.Catch(rig.world.etcd.Apply({.reads = {std::string(kControlPrefix)}}).entries,
+              std::stoull(rig.world.etcd.entries.at(kStampKey).value), true);
+    if (log.state().members_size() == 1) stayer.CutPower();
+  };
+  pb::DrainRequest request;
+  request.set_node(leaver.id());
+  rig.world.RunFor(3 * kSecond);
+  ASSERT_EQ(rig.Ask<pb::AdminReply>(stayer, kDrainMethod, request).status(),
+            pb::AdminReply::STARTED);
+  ASSERT_TRUE(
+      rig.world.RunUntil([&] { return rig.stops.contains(leaver.address()); }, 20 * kSecond));
+  rig.world.on_applied = nullptr;
+  rig.world.etcd = {};
+  stayer.Restart();
+  rig.world.RunFor(20 * kSecond);
+  KnownBug("it stops before the others have its leaving on their disks",
+           [&] { EXPECT_NE(rig.IngestOf(stayer), nullptr); });
 }
 
 class SmallDisks : public Rebuild {
