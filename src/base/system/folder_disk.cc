@@ -186,7 +186,7 @@ class FolderDisk final : public Disk {
   }
 
   Bytes Read(const std::string& name, uint64_t offset, size_t size) override {
-    const auto file = Open(name, 0);
+    const auto file = OpenToRead(name);
     const uint64_t end = file->Size();
     size = std::min(size, end - std::min(offset, end));
     const auto buffer = std::make_shared_for_overwrite<char[]>(size);
@@ -293,6 +293,13 @@ class FolderDisk final : public Disk {
       Log("{}", error.what());  // That file's own next write fails too.
     }
     return file;
+  }
+
+  // A file system that an error has turned read-only can still be read.
+  std::shared_ptr<OpenFile> OpenToRead(const std::string& name) try {
+    return Open(name, 0);
+  } catch (const DiskError&) {
+    return std::make_shared<OpenFile>(folder_.path / name, O_RDONLY);
   }
 
   std::shared_ptr<OpenFile> Stalest() const {

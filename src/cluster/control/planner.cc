@@ -321,9 +321,14 @@ bool Planner::RemoveDrained(pb::ControlState& state) const {
            std::ranges::none_of(state.roster(),
                                 [&](const auto& tenure) { return Involves(tenure, member.id()); });
   });
-  if (leaver == state.members().end()) return false;
-  Dismiss(state, leaver->id(), false);
-  return true;
+  const bool leaves = leaver != state.members().end();
+  if (leaves) Dismiss(state, leaver->id(), false);
+  // --delete-oldest ends with its drain: when the member leaves, or if it was forced out, when its
+  // results have been copied.
+  const bool ends = state.delete_oldest() && (leaves || whole) &&
+                    std::ranges::none_of(state.members(), &pb::Member::draining);
+  if (ends) state.clear_delete_oldest();
+  return leaves || ends;
 }
 
 }  // namespace stitch

@@ -1521,6 +1521,19 @@ TEST_P(Losses, AFileThatTheDeviceHasLostIsPassedOverAndCounted) {
   EXPECT_EQ(Uncounted(), 0);
 }
 
+TEST_P(Losses, AFileSystemThatHasShutDownIsPassedOverAndCounted) {
+  RunCutOff(8 * kSecond);
+  const auto fail = [](auto&&...) { throw Error("Input/output error"); };
+  host_.disk().faults.before_read = fail;
+  host_.disk().faults.before_write = fail;
+  rig_.world.blocked.clear();
+  rig_.world.RunFor(80 * kSecond);
+  status_ = rig_.Ask<pb::ClusterStatus>(rig_.node(0), kStatusMethod, pb::StatusRequest());
+  made_ = producer().next.first_event;
+  EXPECT_GT(Lost(Loss::kSpoolDamaged), 0);
+  EXPECT_LE(Uncounted(), 2 * kEventsOfASecond);
+}
+
 TEST_P(Losses, ALongOutageTakesFewFiles) {
   RunCutOff(300 * kSecond);
   EXPECT_LT(BatchFiles().size(), 50);

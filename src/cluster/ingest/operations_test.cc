@@ -237,6 +237,23 @@ TEST(Roster, AHostWhoseBatchesMakeNoProgressIsRetiredLikeASilentOne) {
   EXPECT_GT(rig.Counters(rig.OwnerOf(0)).batches(), 40);
 }
 
+TEST(Members, DeleteOldestEndsWithItsDrain) {
+  for (const bool force : {false, true}) {
+    Rig rig({.nodes = 4, .seconds = 30});
+    rig.world.RunFor(3 * kSecond);
+    if (force) rig.node(0).Kill();
+    rig.world.RunFor(10 * kSecond);
+    pb::DrainRequest request;
+    request.set_address("node0");
+    request.set_force(force);
+    request.set_delete_oldest(true);
+    rig.Ask<pb::AdminReply>(rig.node(1), kDrainMethod, request);
+    rig.world.RunFor(15 * kSecond);
+    EXPECT_EQ(rig.state().members_size(), 3);
+    EXPECT_FALSE(rig.state().delete_oldest()) << force;
+  }
+}
+
 TEST(Members, ANewNodeGetsItsShareAndADrainedOneLeaves) {
   Rig rig({.hosts = 24, .seconds = 30});
   rig.AddNode();

@@ -154,6 +154,14 @@ std::vector<QueuedBatch> ReadSegment(Disk& disk, const SpoolSegment& segment) {
   return DecodeSegment(segment, disk.Read(SegmentName(segment), 0, segment.bytes));
 }
 
+// A file system that has shut down fails even a call that opens no file.
+bool HasShutDown(Disk& disk) try {
+  disk.SyncFolder();
+  return false;
+} catch (const Error&) {
+  return true;
+}
+
 // All of its batches, or none.
 std::vector<QueuedBatch> ReadIfWhole(Disk& disk, const SpoolSegment& segment) try {
   std::vector<QueuedBatch> batches = ReadSegment(disk, segment);
@@ -387,16 +395,21 @@ void Spool::Read(const SpoolSegment& segment, std::function<void(std::vector<Que
                  int bad_reads) {
   const auto batches = std::make_shared<std::vector<QueuedBatch>>();
   const auto bad = std::make_shared<bool>();
+  const auto dead = std::make_shared<bool>();
   const std::string name = SegmentName(segment);
   const auto reading = reading_.insert(reading_.end(), name);
-  Run({[=, this] {
+  Run({[=, this, was_dead = dead_] {
          try {
            *batches = ReadSegment(disk_, segment);
          } catch (const Unreadable&) {
            *bad = true;
-           if (bad_reads < kMostBadReads) throw;
+           *dead = HasShutDown(disk_);
+           if (bad_reads < kMostBadReads && !(*dead && was_dead)) throw;
          } catch (const Error&) {
-           if (std::ranges::count(disk_.List(), name, &Disk::Entry::name) > 0) throw;
+           *bad = *dead = HasShutDown(disk_);
+           if (*dead ? bad_reads < kMostBadReads && !was_dead
+                     : std::ranges::count(disk_.List(), name, &Disk::Entry::name) > 0)
+             throw;
          }
        },
        [=, this](bool ok) {
@@ -406,6 +419,7 @@ void Spool::Read(const SpoolSegment& segment, std::function<void(std::vector<Que
            return loop_.After(kReadPause,
                               [=, this] { Read(segment, done, *bad ? bad_reads + 1 : 0); });
          }
+         dead_ = *dead;
          const uint64_t damaged = segment.end - segment.first - batches->size();
          if (damaged > 0 && !removed)
            Log("spool file {} is damaged (batches that cannot be read: {})", name, damaged);

@@ -157,6 +157,8 @@ class Spool {
   std::deque<Job> jobs_;            // The first is running.
   std::list<std::string> reading_;  // The name of a file that is removed meanwhile is emptied.
   uint64_t bytes_ = 0;
+  // The last file was given up since the file system has shut down. The next then get one try.
+  bool dead_ = false;
   Throttle complaints_{60 * kSecond};
 };
 
