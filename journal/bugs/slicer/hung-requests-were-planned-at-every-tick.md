@@ -14,7 +14,7 @@
 
 **What was tried.** Skipping every tick without a step is not enough: with any other traffic there is none. Skipping even the light plans at such ticks changed one case of the corpus for the worse (Solr's commits), so those stay. A token bucket for the planner's work was considered, but requests that are over must be planned whatever it holds, so it would have needed the bystanders too.
 
-**Cost.** None seen: all 165 cases of the corpus slice to the same bytes as in 0.6.0, and so does the control. The recording took 1.1 s through `stitch audit`, and its control 0.25 s. With [the fix for open paths](open-hops-were-walked-in-every-window.md) it takes 0.58 s, and its control 0.33 s in the same run.
+**Cost.** Bystanders cast doubt on their rivals, which [an allowance](bystanders-cast-doubt.md) now mends. The corpus did not show that: all 165 cases of the corpus slice to the same bytes as in 0.6.0, and so does the control. The recording took 1.1 s through `stitch audit`, and its control 0.25 s. With [the fix for open paths](open-hops-were-walked-in-every-window.md) it takes 0.58 s, and its control 0.33 s in the same run.
 
 **Tests.** `Agenda.*`.
 

@@ -1,6 +1,8 @@
 #include "analysis/slice/link/agenda.h"
 
 #include <algorithm>
+#include <utility>
+#include <vector>
 
 namespace stitch::slice {
 namespace {
@@ -11,6 +13,10 @@ constexpr uint64_t kMostWaste = 4;
 constexpr uint64_t kCheap = 256;
 // Until then a request may well make a call beside one that is out.
 constexpr Nanos kHangsAfter = 500 * kMillisecond;
+// A process may plan this much more at each tick: as much as 64 requests with 7 calls,
+constexpr uint64_t kAllowance = 4096;
+// but none that has been without a step for so long.
+constexpr Nanos kRestsAfter = 10 * kSecond;
 
 // Each call may be traded for each other.
 uint64_t WeightOf(const Progress& request) {
@@ -44,6 +50,21 @@ void SetAgenda(std::span<Progress> requests, Nanos now, Nanos stray) {
                (waits && request.last < std::min(earliest, now - kHangsAfter))) {
       request.part = Part::kLeftOut;
     }
+  }
+}
+
+void SpendAllowance(std::span<Progress> requests, Nanos now) {
+  std::vector<std::pair<Nanos, size_t>> by_rest;
+  for (size_t i = 0; i < requests.size(); ++i) {
+    const Nanos rest = now - std::max(requests[i].read, requests[i].last);
+    if (requests[i].part != Part::kPlanned && rest < kRestsAfter) by_rest.emplace_back(rest, i);
+  }
+  std::ranges::sort(by_rest);
+  uint64_t spent = 0;
+  for (const auto& [rest, index] : by_rest) {
+    spent += WeightOf(requests[index]);
+    if (spent > kAllowance) break;
+    requests[index].part = Part::kPlanned;
   }
 }
 

@@ -1,5 +1,5 @@
 // Which open requests are planned at a tick. Planning one costs far more than any of its events, so
-// that work must follow its new steps, and not the time for which it has been open.
+// past a fixed allowance that work must follow its new steps, and not the time that it is open.
 #pragma once
 
 #include <span>
@@ -31,5 +31,10 @@ struct Progress {
 // have doubled. All are planned while that costs little more. `stray` is the start of the earliest
 // call that no request has and that has had a step since the last tick, or kNever.
 void SetAgenda(std::span<Progress> requests, Nanos now, Nanos stray);
+
+// Plans as many more as the allowance covers, from the latest step back. A bystander keeps its
+// wrong guesses, which casts doubt on its rivals, so only a process with a heavy load should have
+// any.
+void SpendAllowance(std::span<Progress> requests, Nanos now);
 
 }  // namespace stitch::slice

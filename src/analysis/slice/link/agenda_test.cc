@@ -66,6 +66,33 @@ TEST(Agenda, OnlyARequestThatHangsOnACallIsLeftOut) {
   EXPECT_THAT(parts(), testing::Each(Part::kBystander));
 }
 
+// A page's users are each at some point of its calls, with or without a heavy crowd that hangs.
+TEST(Agenda, AFewDozenBusyRequestsArePlannedAtEveryTick) {
+  const Nanos now = kOrigin + 20 * kSecond;
+  for (uint32_t seed = 0; seed < 50; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<Progress> requests(
+        seed % 2 * 250,
+        {.read = kOrigin, .planned = 60, .steps = 60, .calls = 30, .last = now - 5 * kSecond});
+    const size_t users = 10 + random() % 40;
+    for (size_t user = 0; user < users; ++user) {
+      const uint32_t calls = 1 + random() % 8, steps = 2 * calls + random() % 2;
+      const Nanos last = now - static_cast<Nanos>(random() % 4'000) * kMillisecond;
+      requests.push_back(
+          {.read = last - kSecond, .planned = steps, .steps = steps, .calls = calls, .last = last});
+    }
+    const auto planned = [&](Nanos at, size_t last) {
+      SetAgenda(requests, at, kNever);
+      SpendAllowance(requests, at);
+      return std::ranges::count(std::span(requests).last(last), Part::kPlanned, &Progress::part);
+    };
+    EXPECT_EQ(planned(now, users), users) << seed;
+    // The crowd gets only what is left of the allowance, and soon nothing.
+    EXPECT_LE(planned(now, requests.size()), users + 4) << seed;
+    EXPECT_EQ(planned(now + 5 * kSecond, requests.size()), users) << seed;
+  }
+}
+
 // A loop's requests make their calls in step and hang on the last. Quick ones pass meanwhile.
 TEST(Agenda, RequestsKeepTheirOwnCallsThroughAHang) {
   constexpr int kHung = 40, kCalls = 12, kQuick = 300;

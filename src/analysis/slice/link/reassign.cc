@@ -127,6 +127,7 @@ class Settlement {
     }
     for (size_t i = 0; i < hops_.size(); ++i) progress_[i].over = all || IsOver(*hops_[i]);
     SetAgenda(progress_, host_->now, stray);
+    SpendAllowance(progress_, host_->now);
     size_t chosen = 0;
     for (size_t i = 0; i < calls_.size(); ++i) {
       if (owners_[i] != Planner::kNobody && progress_[owners_[i]].part == Part::kLeftOut) {
