@@ -23,7 +23,20 @@ Steps were up to 6 hours when catching up, read in blocks of 4 minutes. They are
 
 A rise and failures are one row only if they end within three minutes of each other. Otherwise one would be due while the other goes on, and every search would pair them differently. A bare `why` still tells both in one sentence.
 
-An incident that was going on, and that no search shows any more, is kept with the time at which it was last seen, and says so. One that a search of all its time withdraws within minutes is dropped, and its id is then an error.
+An incident that was going on, and that no search shows any more or whose traffic has ceased, is kept with the time at which it was last seen, and says so. One that a search of all its time withdraws within minutes is dropped, and its id is then an error.
+
+## Figures
+
+Of seeds 1700001 to 1700400, the same 7 break rules 1 to 4 with the log as without. The new rule about ids was broken by 5 at first:
+
+| Seeds | Cause |
+|--:|---|
+| 2 | A dead callee is a culprit at each of its addresses, and another address came to lead. Those are aliases now |
+| 1 | Two rows had failures of one culprit. The one that has the id itself now wins |
+| 1 | The check counted only plain faults, and so missed that both answers told the same one |
+| 1 | Still open (1700358): a bare `why` named a moment within a long rise after a sign that later searches lack. Its id gives an error |
+
+These were mended on those seeds, and no fresh ones have been run since. Of 39 recorded verdicts, 3 rows changed, each to the more specific words of its `why`.
 
 ## Not done
 

@@ -9,7 +9,7 @@ namespace stitch::stories {
 namespace {
 
 // `stitch-lab incidents --seed N` prints each.
-const std::set<uint64_t> kBroken = {620228};
+const std::set<uint64_t> kBroken = {620228, 1700358};
 
 using Stories = ::testing::TestWithParam<uint64_t>;
 
@@ -31,7 +31,7 @@ INSTANTIATE_TEST_SUITE_P(Finds, Stories,
                                            680210, 680880, 681034, 681349, 681482, 682138, 682289,
                                            682687, 683080, 683828, 683855, 683890, 684497, 684516,
                                            685011, 685446, 685887, 700043, 700134, 700196, 700376,
-                                           701061, 701420, 701481),
+                                           701061, 701420, 701481, 1700243, 1700358, 1700360),
                          ::testing::PrintToStringParamName());
 
 }  // namespace

@@ -44,10 +44,12 @@ struct Fragile : LocalAnswerer {
          Meet(poisoned, ParseRange("range", range->second, 0, {})))) {
       throw FatalQuestion("it crashed");
     }
+    sought += question.parameters.contains("incident") ? 1 : 0;
     return LocalAnswerer::Ask(question);
   }
 
   WindowRange poisoned;
+  int sought = 0;  // Searches by id.
 };
 
 struct Stitcher {
@@ -350,6 +352,22 @@ TEST_F(StoredIncidents, AStopOfHoursKeepsItsIdAndItsExactTimes) {
   EXPECT_NEAR(Seconds(rows[1]["began_ns"]), 9001, 1);
   EXPECT_NEAR(Seconds(rows[1]["ended_ns"]), 16003, 1);
   EXPECT_EQ(Json::parse(one_.Why(early))["verdict"], rows[1]["verdict"]);
+}
+
+TEST_F(StoredIncidents, OneWhoseTrafficCeasesIsKeptAsItWasLastSeen) {
+  const auto others = [&](int from, int to) { results_.AddBatch(5, 0, from, to); };
+  Play(90, 300, Slow());
+  const Json first = one_.List().at(0);
+  Play(300, 900, others);
+  const std::string why = one_.Why(first);
+  EXPECT_THAT(why, ::testing::HasSubstr("its end is not known"));
+  EXPECT_NEAR(Seconds(Json::parse(why)["ended_ns"]), 300, 1);
+  one_.fresh.sought = 0;
+  results_.blurred = true;
+  Play(900, 1020, others);
+  EXPECT_EQ(one_.Why(first), why);
+  EXPECT_EQ(one_.List().at(0)["verdict"], Json::parse(why)["verdict"]);
+  EXPECT_EQ(one_.fresh.sought, 0);
 }
 
 TEST_F(StoredIncidents, ThoseOf060OpenAndAreListedOnce) {

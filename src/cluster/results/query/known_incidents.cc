@@ -115,6 +115,9 @@ class Revision {
   void Seek(const IncidentRecord& earlier) {
     auto [whole, unreadable] = Follow(earlier, find_);
     if (whole && !whole->lost) {
+      // Its traffic has ceased, so no calm will show an end.
+      whole->lost =
+          !whole->ended && whole->time().end <= std::min(earlier.time().end, searched_.begin);
       const auto same = std::ranges::find_if(sightings_, [&](const Sighting& each) {
         const auto match = whole->MatchOf(each.record);
         return match && (match->is_sure() || whole->Tells(each.record));
@@ -212,6 +215,8 @@ Records KnownIncidents::List(Records found, bool rough,
     if (each->time().begin < before && wanted(*each)) listed.push_back(AsLastSeen(*each, before));
   }
   for (Sighting& each : sightings) {
+    if (each.earlier != nullptr && each.earlier->lost && each.earlier->Tells(each.record))
+      each.record = AsLastSeen(*each.earlier, before);
     NameApart(each.record, told);
     listed.push_back(std::move(each.record));
   }
@@ -227,6 +232,8 @@ std::pair<IncidentRecord, bool> KnownIncidents::Open(const ListedIncident& id,
       kept != stored.end() && (followed == open.end() || match_of(*kept) <= match_of(*followed));
   if (is_kept && match_of(*kept)->is_sure()) return {*kept, true};
   const bool is_open = !is_kept && followed != open.end();
+  if (is_open && followed->lost && match_of(*followed)->is_sure())
+    return {AsLastSeen(*followed, before), false};
   // It may be of an incident that the log has yet to see, so the results decide.
   std::vector<Sighting> found;
   try {
