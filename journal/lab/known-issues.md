@@ -20,3 +20,12 @@ The 76 quick scripts took 198 s, eight at a time on eight busy cores.
 - `wrong_proven` first passed with "0 of 0 proven links are wrong": beside other scripts, its server got no link proven at all. It now needs some.
 - A cut of the pool's recording that began in mid-burst showed no bug. One that begins before the burst does.
 - Scripts for a small pool that is called a lock, and for false previews in a new cluster, showed nothing, and were dropped.
+
+## The scripts of the outside checks of 0.6.0
+
+Those checks left about 150 scripts, on nine rigs of their own. A throw-away converter moved them here, so that none would change what it does or demands. It gave them the runner's namespaces and exit codes, made their imports explicit, and dropped what no script used. A comparison of syntax trees showed 131 of 138 bodies unchanged. The rest differ in a path, a lambda or their rig.
+
+- **The rigs overlap.** `recorded`, `brokers`, `stitchers`, `operated`, `bridged`, `world`, `yard` and `cases` each start processes and ask a cluster in their own way, beside `script` and `cluster`. Merging them would change the scripts' timing and defaults, and each would have to show its bug again. That is left to do.
+- **Few were run to their end after the move,** about one in eight. The others were only started. Some show their bug only in some runs: `busy_cluster_catches_up`, `delete_oldest_outlives_its_drain`, `mutex_is_called_a_file_lock` and `ruby_worker_leaves`.
+- **Three need programs that `make live-deps` does not install:** Bull, librdkafka 2.5 or later, and Redis 8.8. They end with a code of their own, and are skipped.
+- **Left out** are a second script for the same bug, and two tools for finding bugs: a random load with a checker of clients' records, and a search for inputs that crash.
