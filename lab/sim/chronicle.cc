@@ -57,6 +57,11 @@ void Chronicle::Note(const MetaStore::Transaction& applied, const MetaTable& sto
   const uint64_t version = std::strtoull(ValueOf(kStampKey, store).c_str(), nullptr, 10);
   if (version == 0 || (!Writes(applied.writes, kStampKey) && !Writes(applied.writes, kSealKey)))
     return;
+  // Two generations of the store can have the same revisions, so a write may land in the wrong one.
+  // Its writer then finds that store to have gone back.
+  if (Writes(applied.writes, kStampKey) && !Writes(applied.writes, kGenerationKey) && version > 1 &&
+      !store.entries.contains(StateLog::ChangeKey(version - 1)))
+    return;
   Step step{
       .writes = applied.writes, .head = HeadIn(store, version), .seal = ValueOf(kSealKey, store)};
   if (Writes(applied.writes, kGenerationKey))

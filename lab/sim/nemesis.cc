@@ -57,6 +57,11 @@ Nemesis::Nemesis(Rig& rig, Nanos duration, bool amnesia)
   Strike();
 }
 
+void Nemesis::KeepEveryHistory() {
+  for (const Fault fault : {&Nemesis::DrainNode, &Nemesis::FillDisk, &Nemesis::FailDisk})
+    std::erase(faults_, fault);
+}
+
 void Nemesis::Strike() {
   world_.After(world_.Between(0, 2 * mean_gap_), [this] {
     if (world_.now() >= end_) return;

@@ -15,6 +15,10 @@ class Nemesis {
   // With `amnesia`, etcd also loses writes or its disks, alone or beside other faults.
   Nemesis(Rig& rig, Nanos duration, bool amnesia = false);
 
+  // Leaves out drains and full or failing disks. With amnesia they meet known bugs, in which a
+  // stitcher is missing from a rebuild: see cluster/ingest/rebuild_test.cc.
+  void KeepEveryHistory();
+
   // Every fault has been undone.
   bool healed() const { return rig_.world.now() >= end_ && active_ == 0; }
 

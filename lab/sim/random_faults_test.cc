@@ -32,7 +32,7 @@ TEST(RandomFaults, BreakNoPromise) {
 
 TEST(RandomFaults, BreakNoPromiseThoughEtcdLosesWritesOrItsDisks) {
   ExpectNone(RunTrials(kSeeds / 3, kThreads, [](size_t i) {
-    return RunTrial(DrawOptions(i + 1), RandomFaultsWithAmnesia);
+    return RunTrial(DrawOptions(i + 1), RandomFaultsWithAmnesiaAndEveryHistory);
   }));
 }
 

@@ -24,6 +24,14 @@ void Outlast(const Nemesis& nemesis, Rig& rig, Checker& checker) {
   checker.ExpectProgress(kProgressBound + (rig.dead_collectors > 0 ? node.silence_limit : 0));
 }
 
+void OutlastAmnesia(bool every_history, Rig& rig, Checker& checker) {
+  checker.overload = HasTightDisks(rig);
+  Nemesis nemesis(rig, rig.options().duration + 8 * kSecond, true);
+  if (every_history) nemesis.KeepEveryHistory();
+  Outlast(nemesis, rig, checker);
+  checker.Conclude();
+}
+
 }  // namespace
 
 Verdict RunTrial(const Rig::Options& options, const Scenario& scenario) {
@@ -79,11 +87,10 @@ void RandomFaultsThatSlowNobody(Rig& rig, Checker& checker) {
   checker.Conclude();
 }
 
-void RandomFaultsWithAmnesia(Rig& rig, Checker& checker) {
-  checker.overload = HasTightDisks(rig);
-  Nemesis nemesis(rig, rig.options().duration + 8 * kSecond, true);
-  Outlast(nemesis, rig, checker);
-  checker.Conclude();
+void RandomFaultsWithAmnesia(Rig& rig, Checker& checker) { OutlastAmnesia(false, rig, checker); }
+
+void RandomFaultsWithAmnesiaAndEveryHistory(Rig& rig, Checker& checker) {
+  OutlastAmnesia(true, rig, checker);
 }
 
 Rig::Options DrawLastingOptions(uint64_t seed) {

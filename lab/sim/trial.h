@@ -28,6 +28,8 @@ void RandomFaultsThatSlowNobody(Rig& rig, Checker& checker);
 
 // The same, while etcd loses writes or its disks too.
 void RandomFaultsWithAmnesia(Rig& rig, Checker& checker);
+// As in Nemesis::KeepEveryHistory.
+void RandomFaultsWithAmnesiaAndEveryHistory(Rig& rig, Checker& checker);
 
 // The same cluster with longer streams. After its faults some troubles stay, such as late hosts,
 // little memory, and a slow or nearly full disk, and the seal must follow the slowest host.
