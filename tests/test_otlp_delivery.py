@@ -112,6 +112,16 @@ def test_a_follower_that_is_turned_away_skips_nothing(cluster, tmp_path, refusal
     assert "rejected" not in (tmp_path / "log").read_text()
 
 
+@pytest.mark.parametrize("word", ["OK", '{"status":"ok"}'])
+def test_a_follower_goes_on_after_a_success_in_other_words(cluster, tmp_path, word):
+    with receiver(lambda _: reply(200, word)) as (port, _):
+        flags = "--follow", "--range=0..", f"--endpoint=http://127.0.0.1:{port}"
+        command = [STITCH, "otlp", f"--cluster={cluster.address}", *flags]
+        with (tmp_path / "log").open("w") as log, running(command, stderr=log):
+            wait_until(lambda: "not OTLP's" in (tmp_path / "log").read_text(), "the reply")
+    assert "trying again" not in (tmp_path / "log").read_text()
+
+
 def test_a_receiver_that_fails_is_tried_until_patience_ends(export):
     tries = []
     with receiver(lambda _: tries.append(time.monotonic()) or reply(503)) as (port, _):

@@ -56,7 +56,10 @@ bool IsPassingFailure(unsigned status) {
 // Whether the reply is about the exporter's credentials or endpoint, and so would be the same for
 // any other spans.
 bool TurnsExporterAway(const PostReply& reply) {
-  if (reply.status / 100 == 2) return !ReadSuccess(reply);
+  // Only a page: some gateways take the spans and answer with a word of their own.
+  if (reply.status / 100 == 2)
+    return reply.type.find("html") != std::string::npos &&
+           reply.body.find('<') != std::string::npos;
   constexpr std::array kStatuses = {401U, 403U, 404U, 405U, 407U, 415U};
   return reply.status / 100 == 3 || std::ranges::count(kStatuses, reply.status) > 0;
 }
