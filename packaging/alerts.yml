@@ -110,6 +110,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No stitcher answers a scrape or its questions in time, so other alerts may be missing; run `stitch status`"
+      - alert: StitchBatchesSetAside
+        expr: max by (job, host) (stitch_events_set_aside)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} events of {{ $labels.host }} crash or stall a stitcher, and are set aside; run `stitch status`"
       - alert: StitchStepFails
         expr: stitch_step_failing_seconds > 0
         for: 5m

@@ -15,6 +15,7 @@ tests:
       - {series: 'stitch_meta_store_writable{job="s"}', values: 1x40 0x10}
       - {series: 'stitch_ready{job="s", instance="a"}', values: 1x40 0x10}
       - {series: 'stitch_overloaded{job="s"}', values: 0x40 1x10}
+      - {series: 'stitch_events_set_aside{job="s", host="h"}', values: _x41 900x9}
       - {series: 'stitch_step_failing_seconds{job="s", step="thinning"}', values: _x41 30+60x9}
       - {series: 'stitch_certificate_expiry_timestamp_seconds{job="s", use="cluster"}', values: 2594700x50}
       - {series: 'stitch_verdict_failed_ratio{job="s", entry="web", tier="db"}', values: _x41 0.2x9}
@@ -30,6 +31,7 @@ tests:
           - {labels: '{alertname="StitchEtcdFails"}', value: 1}
           - {labels: '{alertname="StitchNotReady"}', value: 1}
           - {labels: '{alertname="StitchOverloaded"}', value: 1}
+          - {labels: '{alertname="StitchBatchesSetAside"}', value: 1}
           - {labels: '{alertname="StitchStepFails"}', value: 1}
           - {labels: '{alertname="StitchLosesEvents"}', value: 1}
           - {labels: '{alertname="StitchShortOfCopies"}', value: 1}

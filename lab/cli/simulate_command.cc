@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "base/program/program.h"
+#include "lab/sim/poison.h"
 #include "lab/sim/trial.h"
 
 namespace stitch::trials {
@@ -11,6 +12,7 @@ struct Flags {
   size_t count = 1;
   bool lasting = false;
   bool late = false;
+  bool poison = false;
   bool amnesia = false;
   int threads = static_cast<int>(std::thread::hardware_concurrency());
 };
@@ -19,6 +21,7 @@ int Run(const Flags& flags) {
   const std::vector<Verdict> failed = RunTrials(flags.count, flags.threads, [&](size_t index) {
     const uint64_t seed = flags.seed + index;
     Verdict verdict = flags.late      ? RunTrial(DrawLateOptions(seed), LateStartsAndReturns)
+                      : flags.poison  ? RunTrial(DrawPoisonOptions(seed), RandomPoison)
                       : flags.lasting ? RunTrial(DrawLastingOptions(seed), LastingTroubles)
                       : flags.amnesia ? RunTrial(DrawOptions(seed), RandomFaultsWithAmnesia)
                                       : RunTrial(DrawOptions(seed), RandomFaults);
@@ -39,6 +42,7 @@ Command::Run Declare(CLI::App& command) {
   command.add_flag("--lasting", flags->lasting, "Leave late hosts and poor disks after the faults");
   command.add_flag("--late", flags->late, "Let hosts start late, fall silent and return");
   command.add_flag("--amnesia", flags->amnesia, "Let etcd lose writes or its disks too");
+  command.add_flag("--poison", flags->poison, "Let some batches crash or stall their slicer");
   command.add_option("--threads", flags->threads, "Seeds at once")->check(CLI::Range(1, 1024));
   return [flags] { return Run(*flags); };
 }

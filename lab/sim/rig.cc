@@ -99,8 +99,10 @@ void Rig::Start(Server& server) {
   };
   server.usurped = false;
   server.machine.Kill();
-  server.machine.Start([options](sim::Process& process) {
-    return std::make_shared<Stitcher>(process, process.disk(), process, process, options);
+  server.machine.Start([this, &server, options](sim::Process& process) {
+    NodeOptions own = options;
+    at_boot(server, own);
+    return std::make_shared<Stitcher>(process, process.disk(), process, process, own);
   });
 }
 

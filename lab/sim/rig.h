@@ -102,6 +102,8 @@ class Rig {
   std::deque<Server> servers;
   std::deque<Host> hosts;
   uint64_t dead_collectors = 0;
+  // It may change the options of each run of a stitcher.
+  std::function<void(Server&, NodeOptions&)> at_boot = [](Server&, NodeOptions&) {};
 
  private:
   sim::Machine& AddMachine(const std::string& address);

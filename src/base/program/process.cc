@@ -73,17 +73,25 @@ uint64_t BuildId() {
   return id | 1;
 }
 
-void StartAgain(const std::string& flag) {
+std::vector<std::string> OwnArguments() {
   std::vector<std::string> words;
   std::ifstream command("/proc/self/cmdline");
   for (std::string word; std::getline(command, word, '\0');) words.push_back(word);
+  return words;
+}
+
+bool PrepareToExecute() {
+  std::signal(SIGRTMIN, SIG_IGN);  // A checkup that is due would end it.
+  // Asio's sockets would stay open.
+  return syscall(SYS_close_range, STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) == 0;
+}
+
+void StartAgain(const std::string& flag) {
+  std::vector<std::string> words = OwnArguments();
   if (!flag.empty()) words.push_back(flag);
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
-  // Asio's sockets would stay open.
-  if (syscall(SYS_close_range, STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) != 0) return;
-  std::signal(SIGRTMIN, SIG_IGN);  // A checkup that is due would end it.
-  execv(OwnProgram().c_str(), arguments.data());
+  if (PrepareToExecute()) execv(OwnProgram().c_str(), arguments.data());
 }
 
 }  // namespace stitch

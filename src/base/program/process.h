@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "base/core/time.h"
 
@@ -21,6 +22,11 @@ bool WaitForStop(Nanos timeout);
 void RaiseOpenFileLimit();
 
 std::filesystem::path OwnProgram();
+std::vector<std::string> OwnArguments();
+
+// Leaves nothing to the next program in this process that would harm it. A signal handler may call
+// it.
+bool PrepareToExecute();
 
 // Differs between any two builds of the program, and is never 0.
 uint64_t BuildId();

@@ -22,6 +22,7 @@ struct Demand {
     kLink,      // Pushed skeletons.
     kAssemble,  // The hops of tasks.
     kRead,      // Stored results, for a question.
+    kSetAside,  // Batches that may take for ever. They get only CPU that nothing else wants.
   };
 
   // A short pass runs on the loop, since it takes less time than a busy node's wait for a thread.

@@ -22,6 +22,7 @@ double CostOfAByte(Demand::Kind kind) {
     case Demand::kPass:
       return 0.5;
     case Demand::kSlice:
+    case Demand::kSetAside:
       return 43;
     case Demand::kLink:
       return 8;

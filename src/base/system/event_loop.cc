@@ -5,7 +5,9 @@
 #include <cmath>
 #include <ctime>
 #include <future>
+#include <system_error>
 
+#include "base/core/give_way.h"
 #include "base/core/log.h"
 #include "base/system/cpu_quota.h"
 #include "base/system/subprocess.h"
@@ -15,6 +17,7 @@ namespace {
 
 // Disk jobs mostly sleep in a sync, so their number does not follow the cores.
 constexpr int kDiskThreads = 8;
+constexpr int kLowestPriority = 19;
 constexpr Nanos kLongestSleep = 60 * kSecond;
 // Quotas and neighbours change at any time, but that matters little to a process that is idle.
 constexpr Nanos kCpuBetweenCounts = 50 * kMillisecond;
@@ -45,6 +48,7 @@ EventLoop::EventLoop(int compute_threads)
     : random_(SeededGenerator()),
       compute_(std::in_place, "stitch-compute", "stitch-spare", compute_threads),
       disk_(std::in_place, "stitch-disk", "stitch-disk", kDiskThreads),
+      aside_(std::in_place, "stitch-aside", 1, ThreadPool::kPatience, kLowestPriority),
       thread_([this] { Run(); }) {}
 
 void EventLoop::CountCores(Nanos cpu) {
@@ -83,6 +87,9 @@ void EventLoop::Offload(Demand demand, Task work, Task done) {
       done();
     });
   }
+  if (demand.kind == Demand::kSetAside) {
+    return RunAside(std::move(work), std::move(done));
+  }
   const bool timed = demand.kind != Demand::kDisk;
   (timed ? compute_ : disk_)
       ->Run(demand, [=, this, offered = Steady(), work = std::move(work),
@@ -96,6 +103,17 @@ void EventLoop::Offload(Demand demand, Task work, Task done) {
           done();
         });
       });
+}
+
+// It has no share among the workers, since it may never give way.
+void EventLoop::RunAside(Task work, Task done) try {
+  aside_->Run([this, work, done]() mutable {
+    give_way = [] {};  // When memory runs out, it waits like any other job.
+    work();
+    Post([work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] { done(); });
+  });
+} catch (const std::system_error&) {
+  After(kSecond, [=, this] { RunAside(work, done); });
 }
 
 void EventLoop::Await(const Task& task) {
@@ -112,6 +130,7 @@ void EventLoop::Stop() {
   thread_.join();
   compute_.reset();
   disk_.reset();
+  aside_.reset();
 }
 
 void EventLoop::Run() {

@@ -39,6 +39,7 @@ class EventLoop final : public SystemLoop {
 
  private:
   void Run();
+  void RunAside(Task work, Task done);
   void RunDueTimers();
   void CountCores(Nanos cpu);
 
@@ -56,6 +57,7 @@ class EventLoop final : public SystemLoop {
   bool stood_still_ = false;  // Since then.
   std::optional<Workers> compute_;
   std::optional<Workers> disk_;
+  std::optional<ThreadPool> aside_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstring>
 #include <ctime>
+#include <utility>
 
 namespace stitch {
 namespace {
@@ -42,11 +43,13 @@ class ThreadGuards {
     munmap(stack_, kHandlerStackBytes);
   }
 
-  // It rings again after each further `limit`.
-  void LimitCpu(Nanos limit) const {
+  // It rings again after each further `limit`. Returns what was left of the last one.
+  Nanos LimitCpu(Nanos limit) const {
     const timespec period{limit / kSecond, limit % kSecond};
     const itimerspec setting{period, period};
-    if (has_timer_) timer_settime(timer_, 0, &setting, nullptr);
+    itimerspec last{};
+    if (!has_timer_ || timer_settime(timer_, 0, &setting, &last) != 0) return INT64_MAX;
+    return last.it_value.tv_sec * kSecond + last.it_value.tv_nsec;
   }
 
  private:
@@ -87,15 +90,16 @@ void CatchCrashes(const CrashPlan& plan) {
   for (const int signal : kSignals) sigaction(signal, &action, &earlier_actions[signal]);
 }
 
-MarkedWork::MarkedWork(uint64_t work, uint64_t part, Nanos cpu_limit) {
+MarkedWork::MarkedWork(uint64_t work, uint64_t part, Nanos cpu_limit) : cpu_limit_(cpu_limit) {
   OwnGuards().LimitCpu(cpu_limit);
   marked_work = {work, part};
   marked = true;
 }
 
-MarkedWork::~MarkedWork() {
+Nanos MarkedWork::End() {
   marked = false;
-  OwnGuards().LimitCpu(0);
+  const Nanos limit = std::exchange(cpu_limit_, 0);
+  return limit == 0 ? 0 : limit - std::min(limit, OwnGuards().LimitCpu(0));
 }
 
 }  // namespace stitch

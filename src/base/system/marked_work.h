@@ -35,7 +35,13 @@ class MarkedWork {
  public:
   MarkedWork(uint64_t work, uint64_t part, Nanos cpu_limit);
   MarkedWork(const MarkedWork&) = delete;
-  ~MarkedWork();
+  ~MarkedWork() { End(); }
+
+  // Returns the CPU time that it has used, if it had a limit and kept to it.
+  Nanos End();
+
+ private:
+  Nanos cpu_limit_;
 };
 
 }  // namespace stitch

@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <csignal>
 #include <fstream>
 #include <map>
@@ -19,6 +20,7 @@ namespace {
 // The CPU time of each, as last read. Those that have ended are summed under 0.
 std::mutex cpu_mutex;
 std::map<pid_t, Nanos> cpu_of;
+std::atomic<pid_t> latest = 0;
 
 }  // namespace
 
@@ -43,6 +45,7 @@ Subprocess::Subprocess(const std::vector<std::string>& arguments,
   if (error != 0) throw Error("cannot start a process: {}", std::strerror(error));
   const std::lock_guard lock(cpu_mutex);
   cpu_of[pid_] = 0;
+  latest = pid_;
 }
 
 void Subprocess::Kill() const {
@@ -52,6 +55,8 @@ void Subprocess::Kill() const {
 int Subprocess::End() {
   if (pid_ == 0) return status_;
   Kill();
+  pid_t own = pid_;
+  latest.compare_exchange_strong(own, 0);
   {
     const std::lock_guard lock(cpu_mutex);
     cpu_of[0] += cpu_of.extract(pid_).mapped();
@@ -68,6 +73,8 @@ void BecomeSubprocess(const char* name) {
   for (const int ending : {SIGINT, SIGTERM, SIGHUP}) std::signal(ending, SIG_IGN);
   std::ofstream("/proc/self/oom_score_adj") << 1000;
 }
+
+pid_t LatestSubprocess() { return latest; }
 
 Nanos SubprocessCpu() {
   const std::lock_guard lock(cpu_mutex);

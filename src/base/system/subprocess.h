@@ -34,6 +34,9 @@ class Subprocess {
 // signal to the group, which is for its parent. If memory runs out, the kernel kills it first.
 void BecomeSubprocess(const char* name);
 
+// 0 if it has ended. For a signal handler that is about to replace this program, which ends it.
+pid_t LatestSubprocess();
+
 // What all subprocesses have used so far, living or not. For any thread.
 Nanos SubprocessCpu();
 

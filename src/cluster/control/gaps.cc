@@ -21,7 +21,8 @@ const pb::Gap* GapAt(const pb::Tenure& tenure, Window window) {
 
 Window SkipGaps(const pb::Tenure& tenure, Window sliced, const pb::Seal& seal) {
   for (const pb::Gap& gap : tenure.gaps()) {
-    if (gap.begin() <= std::max(sliced, seal.sealed_before())) sliced = std::max(sliced, gap.end());
+    if (gap.begin() <= std::max(sliced, seal.sealed_before()))
+      sliced = std::max(sliced, ReadAgainFrom(tenure, gap));
   }
   return sliced;
 }
@@ -51,7 +52,7 @@ Window FirstUnsupplemented(const pb::Tenure& tenure, const SupplementedList& sup
   const pb::Supplemented* done = FindById(supplemented, tenure.id());
   for (const pb::Gap& gap : tenure.gaps()) {
     const Window first = std::max(gap.begin(), done ? done->before() : 0);
-    if (first < gap.end()) return first;
+    if (first < ReadAgainFrom(tenure, gap)) return first;
   }
   return kEndOfTime;
 }
@@ -93,7 +94,7 @@ bool NoteGivenUp(const pb::Seal& seal, pb::Tenure& tenure, pb::ControlState& sta
 
 bool DropFilledGaps(const pb::Seal& seal, pb::Tenure& tenure) {
   const int before = tenure.gaps_size();
-  if (before == 0) return false;
+  if (before == 0 || tenure.has_set_aside()) return false;
   // An empty gap still tells that a join which has gone past it meanwhile is void.
   EraseIf(*tenure.mutable_gaps(), [needed = FirstNeededWindow(tenure, seal)](const pb::Gap& gap) {
     return std::max(gap.end(), gap.begin() + 1) <= needed;

@@ -21,7 +21,14 @@ inline bool HasOpenGap(const pb::Tenure& tenure) {
 
 // Whether a stream that is at this progress has sent more since its open gap began.
 inline bool HasGoneOn(const pb::Tenure& tenure, Nanos progress) {
-  return HasOpenGap(tenure) && WindowOf(progress) > WindowOf(tenure.gaps().rbegin()->heard_until());
+  return HasOpenGap(tenure) && !tenure.has_set_aside() &&
+         WindowOf(progress) > WindowOf(tenure.gaps().rbegin()->heard_until());
+}
+
+// Where the join goes on reading the tenure after one of its gaps. While it is set aside, nobody
+// knows how far its records reach.
+inline Window ReadAgainFrom(const pb::Tenure& tenure, const pb::Gap& gap) {
+  return tenure.has_set_aside() && &gap == &*tenure.gaps().rbegin() ? kEndOfTime : gap.end();
 }
 
 // The gap that has the window, or null.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,20 @@ struct HostAuthority {
   std::vector<std::string> replaced;
   // The key and the result are in PEM. Throws Error.
   std::function<std::string(const HostIdentity&, const std::string& public_key)> sign;
+};
+
+// A job of a stream's slicer, from that batch on.
+struct SlicerJob {
+  uint64_t stream = 0;
+  uint64_t sequence = 0;
+  uint64_t batches = 0;  // None if it only saves or ends the slicer.
+};
+
+// What ended the process's last run.
+struct SlicerCrash {
+  SlicerJob job;
+  std::string cause;
+  bool fatal = true;  // As in pb::Strike.
 };
 
 struct NodeOptions {
@@ -74,6 +89,16 @@ struct NodeOptions {
   std::string secret;                             // Becomes the cluster's, if that has none yet.
   std::string signing_key;                        // Likewise.
   std::function<HostAuthority()> host_authority;  // Throws Error if there is none.
+
+  uint64_t build = 1;  // What one build has set aside, any other tries again.
+  std::optional<SlicerCrash> crash;
+  // Runs `work` on the calling thread, and returns its CPU time. If it crashes, or passes a
+  // `cpu_limit` other than 0, the node is started again with that as its `crash`.
+  std::function<Nanos(SlicerJob, Nanos cpu_limit, const std::function<void()>& work)> run_marked =
+      [](SlicerJob, Nanos, const std::function<void()>& work) {
+        work();
+        return 0;
+      };
 
   // Whether the kernel says that NTP keeps the wall clock right.
   std::function<bool()> clock_is_set = [] { return false; };

@@ -7,6 +7,7 @@
 #include "cluster/control/living.h"
 #include "cluster/control/restores.h"
 #include "cluster/control/salvage.h"
+#include "cluster/control/set_aside.h"
 #include "cluster/control/stragglers.h"
 
 namespace stitch {
@@ -160,6 +161,7 @@ bool Planner::Plan(Control::Edit& edit, bool round) {
   changed |= relieved;
   changed |= AcceptProposals(state);
   changed |= Salvage(control_, peers_, state);
+  changed |= PlanSetAside(peers_.reports(), control_.seal(), peers_.Now(), state);
   changed |= silences_.Plan(state);
   changed |= round && silences_.NoteLengths(state);
   changed |= RemoveSealed(edit);

@@ -40,6 +40,8 @@ void Reports::Note(const pb::Report& report) {
     proposals_ += report.stage() != known.stage() && report.stage() == pb::Tenure::RETIRING;
     known.set_stage(report.stage());
     known.set_unsliced(report.unsliced());
+    known.set_events_aside(report.events_aside());
+    known.set_overcame(report.overcame());
     if (report.load() != 0) known.set_load(report.load());
     proposals_ += (report.whole() && tenure->whole_epoch() != report.epoch()) ||
                   (report.ending() != pb::NOT_ENDED && tenure->ending() == pb::NOT_ENDED);
@@ -96,7 +98,8 @@ Progress Reports::ProgressOf(const pb::Tenure& tenure) const {
     passed = std::min(passed, control_.seal().read_before());
   }
   // If no other host goes on, the windows of its tail must still be stored.
-  const bool has_tail = HasOpenGap(tenure) && report.acknowledged().next_sequence() > 0;
+  const bool has_tail =
+      (HasOpenGap(tenure) || tenure.has_set_aside()) && report.acknowledged().next_sequence() > 0;
   const Window tail_end = has_tail ? WindowOf(report.acknowledged().progress()) + 1 : 0;
   return {passed,
           std::max(report.data_before(), tail_end),

@@ -15,10 +15,11 @@ struct Host {
   std::vector<pb::Tenure*> sending;  // Its open tenures are one or the other.
   std::vector<pb::Tenure*> silent;
   std::vector<pb::Tenure*> ended;
+  std::vector<pb::Tenure*> set_aside;  // Any of those, while windows wait for it.
   std::vector<pb::ControlState::Refused*> refused;
   std::map<uint64_t, std::vector<uint64_t>> unheard;  // The streams of both kinds, by machine.
 
-  bool awaited() const { return !sending.empty() || !unheard.empty(); }
+  bool awaited() const { return !sending.empty() || !unheard.empty() || !set_aside.empty(); }
 };
 using Hosts = std::map<HostId, Host>;
 
@@ -34,6 +35,8 @@ Hosts Find(const std::string& word, const Sends& sends, pb::ControlState& state)
       Host& host = hosts[HostOf(tenure)];
       const bool open = tenure.ending() == pb::NOT_ENDED && tenure.stage() != pb::Tenure::RETIRED;
       (!open ? host.ended : sends(tenure) ? host.sending : host.silent).push_back(&tenure);
+      if (tenure.has_set_aside() && !tenure.set_aside().retired())
+        host.set_aside.push_back(&tenure);
       if (open && !sends(tenure))
         host.unheard[tenure.origin().machine()].push_back(tenure.stream());
     }
@@ -80,8 +83,12 @@ bool RetireAll(const Hosts& hosts, bool& changed) {
   bool found = false;
   for (const auto& [id, host] : hosts) {
     // Clones of one disk have one id, and the one that sends is not the one that has gone.
-    for (pb::Tenure* tenure : host.unheard.empty() ? host.sending : host.silent)
+    // Nor is it meant if windows wait for what is set aside.
+    const bool means_sender = host.unheard.empty() && host.set_aside.empty();
+    for (pb::Tenure* tenure : means_sender ? host.sending : host.silent)
       changed |= Undergo(LifeEvent::kIsRetired, *tenure);
+    for (pb::Tenure* tenure : host.set_aside)
+      tenure->mutable_set_aside()->set_retired(changed = true);
     for (pb::ControlState::Refused* refused : host.refused) refused->set_given_up(changed = true);
     found |= host.awaited();
   }

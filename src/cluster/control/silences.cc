@@ -76,7 +76,7 @@ bool Silences::Plan(pb::ControlState& state) const {
     const Nanos progress = peers_.reports().AcknowledgedOf(tenure).progress();
     if (const pb::Report* report = ReportOf(tenure)) {
       const Hearing hearing{.silence = report->silence(),
-                            .unsliced = report->unsliced(),
+                            .unsliced = report->unsliced() && !tenure.has_set_aside(),
                             .has_gone_on = HasGoneOn(tenure, progress),
                             .waited = WaitedFor(tenure),
                             .others_stay = others_reach > progress + kWindowLength,
@@ -87,7 +87,7 @@ bool Silences::Plan(pb::ControlState& state) const {
     changed |= DropFilledGaps(seal, tenure);
     // One that is being retired keeps the join waiting no more and no less than it did.
     if (IsBeingRetired(tenure)) continue;
-    if (IsPassed(tenure) != HasOpenGap(tenure)) {
+    if (IsPassed(tenure) != HasOpenGap(tenure) && !tenure.has_set_aside()) {
       IsPassed(tenure) ? OpenGap(peers_.reports().ProgressOf(tenure), progress, seal, tenure, state)
                        : CloseGap(seal, tenure, state);
       changed = true;

@@ -81,7 +81,8 @@ void AddToTotals(const pb::Tenure& tenure, const pb::Mark& mark, IngestTotals& t
 
 void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
   const bool whole =
-      tenure.ending() == pb::CLOSED || (tenure.ending() == pb::RETIRED && WentOn(tenure));
+      tenure.ending() == pb::CLOSED ||
+      ((tenure.ending() == pb::RETIRED || tenure.ending() == pb::SET_ASIDE) && WentOn(tenure));
   if (whole && !HasLosses(tenure)) return;
   // A successor may yet prove that a silent one's collector is gone.
   if (tenure.ending() == pb::SILENT && tenure.has_origin()) {
@@ -94,6 +95,7 @@ void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
   tenure.clear_addresses();
   tenure.clear_networks();
   tenure.clear_gaps();
+  tenure.clear_strikes();
   tenure.clear_holders();
   tenure.clear_owner();
   tenure.clear_follower();

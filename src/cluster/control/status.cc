@@ -7,6 +7,7 @@
 #include "cluster/control/gaps.h"
 #include "cluster/control/life.h"
 #include "cluster/control/missing.h"
+#include "cluster/control/set_aside.h"
 
 namespace stitch {
 namespace {
@@ -112,6 +113,8 @@ pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Na
   status.set_now(now);
   status.set_clock_disputed(peers.clock().disputed());
   *status.mutable_missing() = ListMissing(state);
+  for (const pb::SetAside& one : ListSetAside(state, peers.reports(), control.options().build))
+    *status.add_set_aside() = one;
   status.set_epoch(state.epoch());
   status.set_copies(CopiesOf(state));
   status.set_meta_store_writable(control.reachable());

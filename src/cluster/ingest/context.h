@@ -6,6 +6,7 @@
 #include "cluster/ingest/flow.h"
 #include "cluster/ingest/slicing_queue.h"
 #include "cluster/ingest/storage.h"
+#include "cluster/ingest/strikes.h"
 
 namespace stitch {
 
@@ -18,6 +19,7 @@ struct IngestContext {
   Storage& storage;
   Flow& flow;
   SlicingQueue& queue;
+  Strikes& strikes;
   Budget& budget;
   const NodeOptions& options;
   pb::NodeCounters& counters;

@@ -22,7 +22,9 @@ IngestPlane::IngestPlane(Loop& loop, LimitedDisk& disk, Network& network, Contro
       storage_(loop, disk, control, budget, options.raw_retention),
       flow_(control, peers, storage_, budget),
       queue_(loop, budget.limit(Budget::kSlicerMemory) / 2),
-      context_{loop, network, control, peers, storage_, flow_, queue_, budget, options, counters_},
+      strikes_(loop, control),
+      context_{loop,   network,  control, peers,   storage_, flow_,
+               queue_, strikes_, budget,  options, counters_},
       replicas_(context_),
       raw_(loop, disk, control, storage_),
       spares_(context_, disk) {
@@ -61,6 +63,7 @@ bool IngestPlane::IsAheadOfTheSeal() const {
 
 void IngestPlane::Start(uint64_t incarnation) {
   context_.incarnation = incarnation;
+  if (context_.options.crash) strikes_.Report(*context_.options.crash);
   FollowState();
   remains_.clear();
   storage_.Start();

@@ -58,6 +58,7 @@ class IngestPlane {
   Storage storage_;
   Flow flow_;
   SlicingQueue queue_;
+  Strikes strikes_;
   IngestContext context_;
   std::map<uint64_t, Remains> remains_;
   Replicas replicas_;

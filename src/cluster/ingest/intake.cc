@@ -146,6 +146,9 @@ void Intake::Append(const AppendCall& call, Network::Respond respond) {
       Close(pb::UNCLEAN_END);
   } else if (request.damaged_before() > copy_.received().next_sequence()) {
     Close(pb::SPOOL_DAMAGED);
+  } else if (tenure_.struck_out_at() != 0 && context_.peers.Now() >= tenure_.reopens_at()) {
+    // Only now, so that a host which is silent is still waited for.
+    Close(pb::SET_ASIDE);
   }
   if (!batches.empty() && Closing() == pb::NOT_ENDED) Take(batches, call_->reply);
   call_->wants_committed = copy_.received().next_sequence();

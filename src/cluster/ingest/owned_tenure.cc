@@ -62,6 +62,11 @@ void OwnedTenure::Follow(const pb::Tenure& tenure) {
     Log("host {:?} has been silent for {} s, so windows {} without it", tenure.host(),
         tenure.silence() / kSecond, IsGivenUp(tenure) ? "become final" : "are stored");
   }
+  if (owns() && tenure.has_set_aside() != tenure_.has_set_aside()) {
+    Log("some batches of host {:?} {}", tenure.host(),
+        tenure.has_set_aside() ? "are set aside, and all else goes on without them"
+                               : "were set aside, and have now been sliced");
+  }
   const pb::Tenure before = std::exchange(tenure_, tenure);
   if (owns() && before.owner() != tenure.owner()) {
     TakeOver();
@@ -148,7 +153,15 @@ pb::Report OwnedTenure::Report() const {
       copy_->received().progress() - copy_->MarkAt(slicing_.position()).progress();
   // Until it is active, batches wait for another stitcher, and not for want of CPU.
   const bool slices = replicator_.active() && slicing_.position() > tenure_.start().next_sequence();
-  report.set_slowed(intake_.slowed() || (slices && unsliced > kMostUnsliced));
+  if (!tenure_.has_set_aside()) {
+    report.set_slowed(intake_.slowed() || (slices && unsliced > kMostUnsliced));
+    return report;
+  }
+  report.set_events_aside(slicing_.EventsAside());
+  // A silent host's tail is yet to be sliced, and may be what was set aside.
+  const bool caught_up =
+      tenure_.ending() == pb::NOT_ENDED && !IsPassed(tenure_) && slicing_.place().idle;
+  report.set_overcame(caught_up || slicing_.progress().complete_before == kEndOfTime);
   return report;
 }
 

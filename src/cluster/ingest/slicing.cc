@@ -2,7 +2,7 @@
 
 #include "analysis/join/seam.h"
 #include "analysis/slice/slicer.h"
-#include "base/core/error.h"
+#include "base/core/failure.h"
 #include "base/core/give_way.h"
 #include "base/core/hash.h"
 #include "cluster/control/gaps.h"
@@ -39,6 +39,13 @@ constexpr Nanos kDelayForAStream = 50 * kMillisecond;
 constexpr Nanos kMostDelay = 30 * kSecond;
 // Fewer batches are copied sooner than a checkpoint is made to stand for them.
 constexpr uint64_t kShortcutOneIn = 2;
+// A slicer may use a whole core, and beside that about twenty times the usual CPU for each byte.
+// Each `kStallCpu` that it takes beyond those is a strike.
+constexpr Nanos kCpuForAByte = kMicrosecond;
+constexpr Nanos kStallCpu = 10 * kSecond;
+// A job cannot be stopped, so one that takes this long restarts the stitcher.
+constexpr Nanos kMostCpuOfAJob = 15 * kSecond;
+constexpr Demand kSpareDemand{Rank::kExact, Demand::kSetAside};
 
 // The part of those limits at which a stream gives up waiting. If all did so at once, the writes
 // would stop the node for seconds.
@@ -48,7 +55,23 @@ double PatienceOf(const pb::Tenure& tenure) {
 
 }  // namespace
 
+// Whatever a slicer does, on any thread, runs under one.
+struct Slicing::Guard {
+  void Run(const Task& work) {
+    error = FailureOf([&] { cpu = options->run_marked(job, cpu_limit, work); });
+  }
+  SlicerCrash Failure() const { return {job, fmt::format("failed ({})", error)}; }
+
+  const NodeOptions* options = nullptr;
+  SlicerJob job;
+  Nanos cpu_limit = 0;
+
+  Nanos cpu = 0;
+  std::string error;
+};
+
 struct Slicing::Job {
+  Guard guard;
   Engine engine;
   pb::CheckpointHead at;
   bool restore = false;  // The first input is a checkpoint.
@@ -59,35 +82,35 @@ struct Slicing::Job {
   uint64_t growth = 0;  // A slicer that grows by more is packed too, since no room was set aside.
   Nanos filing_shift = 0;
   std::vector<Bytes> inputs;
+  Nanos allowed_cpu = 0;
 
   std::vector<SlicedWindow> windows;
   Bytes saved;
-  std::string error;
 
   void Run() {
-    try {
-      std::shared_ptr<Slicer> slicer = std::move(engine.slicer);
-      if (!slicer) {
-        slicer = UnpackSlicer(restore ? DecodeCheckpoint(inputs[0].view()).slicer
-                                      : engine.packed.view());
-      }
-      slicer->ShiftFiling(filing_shift);
-      for (size_t i = restore; i < inputs.size(); ++i) {
-        slicer->Push(inputs[i].view(), windows);
-        GiveWay();
-      }
-      if (truncate && !at.mark().last()) slicer->Truncate(windows);
-      at.set_finished(truncate || at.mark().last());
-      at.set_next_window(slicer->next_window());
-      if (!windows.empty()) at.set_data_before(windows.back().window + 1);
-      // A recording that has not begun may be due much later, and must not draw the seal there.
-      if (at.finished() && !(replayed && at.mark().progress() == 0))
-        at.set_data_before(at.next_window());
-      engine = at.finished() ? Engine() : PutAway(std::move(slicer));
-    } catch (const Error& failure) {
-      error = failure.what();
-    }
+    guard.Run([this] { Slice(); });
     inputs.clear();
+  }
+
+  void Slice() {
+    std::shared_ptr<Slicer> slicer = std::move(engine.slicer);
+    if (!slicer) {
+      slicer =
+          UnpackSlicer(restore ? DecodeCheckpoint(inputs[0].view()).slicer : engine.packed.view());
+    }
+    slicer->ShiftFiling(filing_shift);
+    for (size_t i = restore; i < inputs.size(); ++i) {
+      slicer->Push(inputs[i].view(), windows);
+      GiveWay();
+    }
+    if (truncate && !at.mark().last()) slicer->Truncate(windows);
+    at.set_finished(truncate || at.mark().last());
+    at.set_next_window(slicer->next_window());
+    if (!windows.empty()) at.set_data_before(windows.back().window + 1);
+    // A recording that has not begun may be due much later, and must not draw the seal there.
+    if (at.finished() && !(replayed && at.mark().progress() == 0))
+      at.set_data_before(at.next_window());
+    engine = at.finished() ? Engine() : PutAway(std::move(slicer));
   }
 
   Engine PutAway(std::shared_ptr<Slicer> slicer) {
@@ -126,7 +149,31 @@ Progress Slicing::progress() const {
 }
 
 SlicerPlace Slicing::place() const {
-  return {progress().complete_before, position(), position() == copy_.received().next_sequence()};
+  return {progress().complete_before, position(),
+          position() == copy_.received().next_sequence() && pace() != Pace::kNone};
+}
+
+Pace Slicing::pace() const {
+  if (context_.strikes.IsPending(tenure_.stream())) return Pace::kNone;
+  const Pace pace =
+      PaceOf(tenure_, context_.options.build, at_.next_window(), context_.control.seal());
+  return pace == Pace::kUsual && excess_cpu_ > 0 ? Pace::kCareful : pace;
+}
+
+Slicing::Guard Slicing::NextGuard(uint64_t batches) const {
+  // The batch after its last is the next tenure's.
+  const bool back = batches == 0 && position() > tenure_.start().next_sequence();
+  return {&context_.options,
+          {tenure_.stream(), position() - back, batches},
+          pace() == Pace::kSpare ? 0 : kMostCpuOfAJob};
+}
+
+uint64_t Slicing::EventsAside() const {
+  uint64_t first = position();
+  while (first < copy_.received().next_sequence() &&
+         copy_.MarkAt(first + 1).progress() <= StartOf(tenure_.gaps().rbegin()->begin()))
+    ++first;
+  return copy_.received().events() - copy_.MarkAt(first).events();
 }
 
 Progress Slicing::ProgressForJoin() const {
@@ -138,7 +185,7 @@ std::map<Window, Blob> Slicing::RecordsForJoin(WindowRange windows, size_t most)
   std::map<Window, Blob> found;
   for (const pb::Gap& gap : tenure_.gaps()) {
     found.merge(Records({windows.begin, std::min(windows.end, gap.begin())}, most - found.size()));
-    windows.begin = std::max(windows.begin, gap.end());
+    windows.begin = std::max(windows.begin, ReadAgainFrom(tenure_, gap));
   }
   found.merge(Records(windows, most - found.size()));
   return found;
@@ -167,27 +214,37 @@ std::map<Window, Blob> Slicing::Records(WindowRange windows, size_t most) const 
 
 // A copy of the slicer is ended. It is saved on the loop, since a batch may come at any moment.
 void Slicing::ReadTail(OnTail done) const {
+  if (pace() == Pace::kNone) return done(std::nullopt);
   if (running_) return tail_readers_.push_back(std::move(done));
   const auto tail = std::make_shared<Tail>(progress());
   tail->next_sequence = position();
   for (const auto& [window, records] : resliced_) {
     tail->resliced.push_back({tenure_.id(), window, records});
   }
-  const auto end = [&queue = context_.queue, tail, done, id = tenure_.id(),
-                    bytes = engine_.unpacked_bytes](auto restore) {
-    auto work = [tail, id, restore = std::move(restore)] {
+  const auto guard = std::make_shared<Guard>(NextGuard(0));
+  const Task conclude = [&strikes = context_.strikes, guard, tail, done] {
+    if (guard->error.empty()) return done(std::move(*tail));
+    strikes.Report(guard->Failure());
+    done(std::nullopt);
+  };
+  const auto end = [&queue = context_.queue, guard, tail, conclude, id = tenure_.id(),
+                    bytes = engine_.unpacked_bytes, spare = pace() == Pace::kSpare](auto restore) {
+    const auto truncate = [tail, id, restore = std::move(restore)] {
       std::vector<SlicedWindow> windows;
       restore()->Truncate(windows);
       for (SlicedWindow& one : windows) {
         tail->records.push_back({id, one.window, std::move(one.records)});
       }
     };
-    queue.Run({.bytes = bytes, .work = std::move(work), .done = [=] { done(std::move(*tail)); }});
+    queue.Run({.bytes = spare ? 0 : bytes,
+               .work = [guard, truncate] { guard->Run(truncate); },
+               .done = conclude,
+               .demand = spare ? kSpareDemand : Demand()});
   };
   if (engine_.slicer) {
-    end([saved = engine_.slicer->Checkpoint(Slicer::As::kThisRelease)] {
-      return Slicer::Restore(saved);
-    });
+    Bytes saved;
+    guard->Run([&] { saved = Bytes(engine_.slicer->Checkpoint(Slicer::As::kThisRelease)); });
+    guard->error.empty() ? end([saved] { return Slicer::Restore(saved.view()); }) : conclude();
   } else if (!engine_.packed.empty()) {
     end([packed = engine_.packed] { return UnpackSlicer(packed.view()); });
   } else if (at_.finished() || copy_.checkpoint_location().segment == nullptr) {
@@ -303,6 +360,9 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
   StoreSnapshot(shortcut);
   SpillRecords();
   if (running_ || at_.finished()) return;
+  const Pace pace = this->pace();
+  if (pace == Pace::kNone || (pace == Pace::kSpare && tenure_.owner() != context_.control.self()))
+    return Rest();
   // While it slices again, the tenure's progress may be an earlier owner's.
   const bool ahead = position() >= replay_before_
                          ? !context_.flow.Urgent(tenure_)
@@ -311,6 +371,24 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
   const bool yields = (ahead && context_.flow.RecordsMustSpill()) ||
                       context_.flow.IsAheadOfJoin(tenure_, at_.next_window());
   yields ? Slice(position(), false, shortcut) : Slice(limit, truncate, shortcut);
+}
+
+// It may wait for weeks. So it keeps no turn, and no memory once the join has all that it will get.
+void Slicing::Rest() {
+  turn_.reset();
+  const bool passed =
+      tenure_.has_set_aside() && SkipGaps(tenure_, 0, context_.control.seal()) == kEndOfTime;
+  passed ? Rewind() : ChargeEngine();
+}
+
+void Slicing::Rewind() {
+  engine_ = {};
+  at_ = copy_.checkpoint();
+  snapshot_.reset();
+  replay_before_ = copy_.received().next_sequence();
+  while (!records_.empty() && records_.rbegin()->first >= at_.next_window())
+    Charge(-std::ssize(records_.extract(std::prev(records_.end())).mapped()));
+  ChargeEngine();
 }
 
 bool Slicing::Pressed() const {
@@ -353,6 +431,8 @@ void Slicing::Slice(uint64_t limit, bool truncate, bool shortcut) {
     while (most > 2 && CompleteBefore(copy_.MarkAt(position() + most - 2).progress(), 0) >= needed)
       --most;
   }
+  if (pace() == Pace::kCareful) most = 1;
+  const bool spare = pace() == Pace::kSpare;
   std::vector<Blob> inputs =
       copy_.Batches(position(), std::min(limit, position() + most), context_.flow.Allowance());
   const uint64_t end = position() + inputs.size();
@@ -369,10 +449,13 @@ void Slicing::Slice(uint64_t limit, bool truncate, bool shortcut) {
       SnapshotDue(shortcut && end >= limit_) || (pack && !snapshot_ && MustStow());
   if (inputs.empty() && !truncate && !snapshot && !(pack && engine_.slicer)) return;
   if (!engine_.slicer && !turn_ && !Fits()) return AskForTurn();
+  // Others would wait for the turn of one that may take for ever.
+  if (spare) turn_.reset();
 
   running_ = true;
   const auto job =
-      std::make_shared<Job>(Job{.at = at_,
+      std::make_shared<Job>(Job{.guard = NextGuard(inputs.size()),
+                                .at = at_,
                                 .restore = restore,
                                 .truncate = truncate,
                                 .replayed = tenure_.replayed(),
@@ -381,6 +464,8 @@ void Slicing::Slice(uint64_t limit, bool truncate, bool shortcut) {
                                 .growth = turn_ ? UINT64_MAX : context_.flow.SlicerShare(),
                                 .filing_shift = context_.options.filing_shift});
   *job->at.mutable_mark() = copy_.MarkAt(end);
+  job->allowed_cpu = std::clamp<Nanos>(job->at.mark().progress() - at_.mark().progress(), 0,
+                                       std::ssize(inputs) * kSecond);
   // Charged now, so that the slicers that start before this job ends see the change.
   ChargeSlicer(turn_ ? 0 : engine_.unpacked_bytes);
   job->engine = std::exchange(engine_, {});
@@ -389,23 +474,40 @@ void Slicing::Slice(uint64_t limit, bool truncate, bool shortcut) {
   } else if (!job->engine.slicer && job->engine.packed.empty()) {
     job->engine.slicer = NewSlicer(tenure_);
   }
-  context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
-    job->inputs = std::move(loaded);
-    const bool whole = job->snapshot || job->pack || !job->engine.slicer;
-    Demand demand = context_.flow.DemandOf(tenure_, at_.mark());
-    for (const Bytes& input : job->inputs) demand.bytes += input.size();
-    context_.queue.Run({.work = [job] { job->Run(); },
-                        .done = lifetime_.Guard([this, job] { Sliced(*job); }),
-                        .demand = demand,
-                        .state_bytes = whole ? job->engine.unpacked_bytes : 0});
-  }));
+  context_.storage.Load(
+      std::move(inputs), lifetime_.Guard([this, job, spare](std::vector<Bytes> loaded) {
+        job->inputs = std::move(loaded);
+        const bool whole = job->snapshot || job->pack || !job->engine.slicer;
+        Demand demand = spare ? kSpareDemand : context_.flow.DemandOf(tenure_, at_.mark());
+        for (const Bytes& input : job->inputs) demand.bytes += input.size();
+        const uint64_t state_bytes = whole ? job->engine.unpacked_bytes : 0;
+        job->allowed_cpu += kCpuForAByte * static_cast<Nanos>(demand.bytes + state_bytes);
+        context_.queue.Run({.work = [job] { job->Run(); },
+                            .done = lifetime_.Guard([this, job] { Sliced(*job); }),
+                            .demand = demand,
+                            .state_bytes = state_bytes});
+      }));
+}
+
+// CPU time, and not the clock's, so that a busy machine is no stall. An overflowing heap takes many
+// times the CPU, for no fault of the batches.
+void Slicing::NoteCpu(const Job& job) {
+  if (tenure_.has_set_aside() || context_.options.overflow_bytes() > 0) return;
+  excess_cpu_ = std::max<Nanos>(excess_cpu_ + job.guard.cpu - job.allowed_cpu, 0);
+  if (excess_cpu_ < kStallCpu) return;
+  excess_cpu_ = 0;
+  context_.strikes.Report({job.guard.job, "took too much CPU", false});
 }
 
 void Slicing::Sliced(Job& job) {
-  if (!job.error.empty()) {
-    return context_.control.Stop(true, fmt::format("cannot restore a slicer: {}", job.error));
-  }
   running_ = false;
+  if (!job.guard.error.empty()) {
+    context_.strikes.Report(job.guard.Failure());
+    Rewind();
+    for (const OnTail& reader : std::exchange(tail_readers_, {})) reader(std::nullopt);
+    return;
+  }
+  NoteCpu(job);
   engine_ = std::move(job.engine);
   ChargeEngine();
   at_ = job.at;

@@ -15,6 +15,7 @@
 #include <memory>
 #include <optional>
 
+#include "cluster/control/set_aside.h"
 #include "cluster/control/view.h"
 #include "cluster/ingest/context.h"
 #include "cluster/ingest/copy.h"
@@ -47,10 +48,13 @@ class Slicing {
   uint64_t record_bytes() const;
   // Whether sliced batches are kept because their records would take more of a full disk.
   bool keeps_batches() const { return snapshot_ && keeps_batches_; }
+  // Of a tenure that is set aside: those of its last gap that have yet to be sliced.
+  uint64_t EventsAside() const;
   // As in ClusterView.
   void ReadTail(OnTail done) const;
 
  private:
+  struct Guard;
   struct Job;
   // A slicer between jobs.
   struct Engine {
@@ -65,6 +69,13 @@ class Slicing {
     Nanos taken_at = 0;
   };
 
+  Pace pace() const;
+  // For the next job.
+  Guard NextGuard(uint64_t batches) const;
+  void Rest();
+  // Goes back to the copy's checkpoint.
+  void Rewind();
+  void NoteCpu(const Job& job);
   void Charge(int64_t bytes);
   void ChargeSlicer(uint64_t bytes);
   void ChargeEngine();
@@ -101,6 +112,7 @@ class Slicing {
   bool shortcut_ = false;
   Nanos leaving_from_ = 0;      // Its progress when a move to another owner was planned.
   uint64_t replay_before_ = 0;  // Earlier batches were on disk before this slicer began.
+  Nanos excess_cpu_ = 0;        // Beyond what its batches should have taken, of late.
 
   std::map<Window, Bytes> records_;
   uint64_t record_bytes_ = 0;

@@ -48,6 +48,18 @@ void WriteMissing(JsonWriter& json, const std::vector<Missing>& list) {
   });
 }
 
+void WriteSetAside(JsonWriter& json, const pb::ClusterStatus& status) {
+  json.Objects("set_aside", status.set_aside(), [&](const pb::SetAside& one) {
+    json.Field("host", one.host())
+        .Field("from_ns", one.from())
+        .Optional("to_ns", one.to())
+        .Field("events", one.events())
+        .Field("cause", one.cause())
+        .Field("awaits_upgrade", one.awaits_upgrade())
+        .Field("retired", one.retired());
+  });
+}
+
 void WriteNode(JsonWriter& json, const pb::ClusterStatus::Node& node) {
   json.Field("id", fmt::format("{:016x}", node.id()))
       .Field("address", node.address())
@@ -127,7 +139,8 @@ std::vector<Missing> MissingOf(const google::protobuf::RepeatedPtrField<pb::Miss
   return all;
 }
 
-Page AnswerAudit(Results& results, const Question& question, Nanos now) {
+Page AnswerAudit(Results& results, const Question& question, Nanos now,
+                 const std::function<pb::ClusterStatus()>& status) {
   const Parameters none(question, {}, now);
   const Audit audit = results.GetAudit();
   const Extent extent = results.GetExtent();
@@ -180,6 +193,11 @@ Page AnswerAudit(Results& results, const Question& question, Nanos now) {
       write_counts(late);
     });
     json.Object("in_supplements", [&] { write_counts(audit.in_supplements); });
+    // Whatever is set aside is due for a supplement. The status of a large cluster is not cheap.
+    if (audit.supplement_due && status) {
+      if (const pb::ClusterStatus known = status(); !known.set_aside().empty())
+        WriteSetAside(json, known);
+    }
     json.Field("balanced", balanced && !audit.results_lost).Field("caught_up", audit.caught_up);
     if (audit.results_lost) json.Field("results_lost", true);
     if (audit.in_tails > 0) json.Field("late_for_now", audit.in_tails);
@@ -216,6 +234,7 @@ Page AnswerStatus(const pb::ClusterStatus& status, const Question& question) {
         .Field("acknowledged", status.acknowledged());
     WriteLost(json, status.lost());
     WriteMissing(json, MissingOf(status.missing()));
+    WriteSetAside(json, status);
     std::vector<std::string_view> late;
     for (const auto& host : status.hosts()) {
       if (host.holds_up()) late.push_back(host.host());

@@ -30,7 +30,9 @@ Page AnswerSamples(Results& results, const Question& question, Nanos now);
 Page AnswerWindows(Results& results, const Question& question, Nanos now);
 Page AnswerExtent(Results& results, const Question& question, Nanos now);
 Page AnswerHeatmap(Results& results, const Question& question, Nanos now);
-Page AnswerAudit(Results& results, const Question& question, Nanos now);
+// Recordings have no `status`.
+Page AnswerAudit(Results& results, const Question& question, Nanos now,
+                 const std::function<pb::ClusterStatus()>& status = {});
 Page AnswerStatus(const pb::ClusterStatus& status, const Question& question);
 
 }  // namespace stitch

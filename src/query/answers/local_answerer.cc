@@ -110,19 +110,12 @@ Page LocalAnswerer::AnswerByOneName(Results& results, Bookmarks& bookmarks, Ques
 
 Page LocalAnswerer::AnswerFrom(Results& results, Bookmarks& bookmarks, const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
-      {"why", AnswerWhyWithBacklogs},
-      {"queues", AnswerQueues},
-      {"windows", AnswerWindows},
-      {"heatmap", AnswerHeatmap},
-      {"audit", AnswerAudit},
-      {"extent", AnswerExtent},
-      {"blame", AnswerBlame},
-      {"samples", AnswerSamples},
-      {"incidents", AnswerIncidents},
-      {"services", AnswerServices},
-      {"profile", AnswerProfile},
-      {"silence", AnswerSilence},
-      {"incident_records", AnswerIncidentRecords}};
+      {"why", AnswerWhyWithBacklogs}, {"queues", AnswerQueues},
+      {"windows", AnswerWindows},     {"heatmap", AnswerHeatmap},
+      {"extent", AnswerExtent},       {"blame", AnswerBlame},
+      {"samples", AnswerSamples},     {"incidents", AnswerIncidents},
+      {"services", AnswerServices},   {"profile", AnswerProfile},
+      {"silence", AnswerSilence},     {"incident_records", AnswerIncidentRecords}};
   AwaitedAnswer::RequireWaiting();
   const Nanos now = now_();
   if (question.name == "requests" || answers.contains(question.name))
@@ -144,6 +137,7 @@ Page LocalAnswerer::AnswerFrom(Results& results, Bookmarks& bookmarks, const Que
       asked.parameters.emplace("front", front_);
     return OfOneExtent(results, asked, now, [&] { return at->second(results, asked, now); });
   }
+  if (question.name == "audit") return AnswerAudit(results, question, now, status_);
   if (question.name != "status")
     throw NotFound("no question is named \"{}\"", Printable(question.name));
   if (!status_) throw NotFound("recordings have no status; only a cluster has");

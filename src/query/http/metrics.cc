@@ -84,6 +84,11 @@ void Cluster(const Json& status, Exposition& out) {
     const Json& ns = status["keeps_" + what + "_ns"];
     if (ns.is_number()) out.Sample("what", what, Seconds(ns));
   }
+  std::map<std::string, uint64_t> set_aside;
+  for (const Json& one : status.value("set_aside", Json::array()))
+    set_aside[one["host"]] += one["events"].get<uint64_t>();
+  out.Family("events_set_aside", "Events that crash or stall a slicer, and are kept for later.");
+  for (const auto& [host, events] : set_aside) out.Sample("host", host, events);
   std::map<std::string, double> lags;  // A host may have had several streams.
   std::set<std::string> given_up;
   std::set<std::pair<std::string, std::string>> versions, blind;

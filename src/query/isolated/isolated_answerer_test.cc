@@ -1,6 +1,7 @@
 #include "query/isolated/isolated_answerer.h"
 
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -33,7 +34,7 @@ class Misbehaving : public Answerer {
   Page Ask(const Question& question) override {
     const std::string& name = question.name;
     volatile int number = 0;
-    if (name == "null") *static_cast<volatile int*>(null_) = 1;
+    if (name == "fault") *static_cast<volatile int*>(forbidden_) = 1;
     if (name == "abort") STITCH_CHECK(false);
     if (name == "recurse") Recurse(&number);
     while (name == "spin") number = number ^ 1;
@@ -71,7 +72,7 @@ class Misbehaving : public Answerer {
   }
 
   Parent parent_;
-  void* volatile null_ = nullptr;
+  void* const forbidden_ = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   AnswerRoom room_{3 << 20};
   std::atomic<int> awaiting_ = 0;
 };
@@ -125,7 +126,7 @@ TEST_F(Isolated, ErrorsKeepTheirKindsAndEndNoProcess) {
 
 TEST_F(Isolated, ACrashFailsOnlyItsQuestionAndIsNotRepeated) {
   Start();
-  for (int expected = 0; const char* name : {"null", "abort", "recurse"}) {
+  for (int expected = 0; const char* name : {"fault", "abort", "recurse"}) {
     const std::string before = Ask("pid");
     ExpectFatal(name, "crashed");
     ExpectFatal(name, "crashed");
@@ -145,7 +146,7 @@ TEST_F(Isolated, AQuestionThatWasUnderWayBesideAFatalOneIsAnswered) {
   Start();
   auto innocent = std::async([&] { return answerer->Ask({"call", {{"address", address}}}); });
   Until([&] { return calls == 1; });
-  ExpectFatal("null", "crashed");
+  ExpectFatal("fault", "crashed");
   EXPECT_EQ(innocent.get().lines, "head" + std::string(3 << 20, 'x'));
 }
 
@@ -187,6 +188,7 @@ TEST_F(Isolated, WorkEndsWhenItsAskerLeaves) {
   });
   Until([&] { return Ask("awaiting") == "1"; });
   left = true;
+  asker.get();
   Until([&] { return Ask("awaiting") == "0"; });
   EXPECT_EQ(deaths, 0);
 }

@@ -163,6 +163,22 @@ std::string AdviceText(const Json& hosts) {
   return text.empty() ? "" : "\n" + text;
 }
 
+std::string SetAsideText(const Json& answer) {
+  std::string text;
+  for (const Json& one : answer.value("set_aside", Json::array())) {
+    text += fmt::format(
+        "Set aside: {} events of host {} from {} on, since slicing them {}. They are kept, and {}. "
+        "{}\n",
+        CountText(one.at("events")), Cell(one.at("host")), TimeText(one.at("from_ns")),
+        Cell(one.at("cause")),
+        one.at("awaits_upgrade") ? "are tried again after an upgrade"
+                                 : "are being sliced with spare CPU",
+        one.at("retired") ? "Results become final without them."
+                          : "No later result is final until then, unless you retire the host.");
+  }
+  return text.empty() ? "" : "\n" + text;
+}
+
 // Those that need attention come first.
 std::string Hosts(const Json& all) {
   std::multimap<std::tuple<bool, bool, Nanos>, const Json*, std::greater<>> hosts;
@@ -232,7 +248,7 @@ std::string AuditText(std::string_view line) {
       destroyed == 0
           ? ""
           : fmt::format("Lost with the stitchers' disks: up to {}\n", CountText(destroyed)),
-      MissingText(audit));
+      MissingText(audit) + SetAsideText(audit));
 }
 
 bool Balances(std::string_view line) { return Json::parse(line).at("balanced"); }
@@ -287,7 +303,7 @@ std::string StatusText(std::string_view line) {
   return fmt::format(
       "{}\n{}\n{}{}{}", facts.Text(), Nodes(status.at("nodes")),
       status.at("hosts").empty() ? "No collector is connected.\n" : Hosts(status.at("hosts")),
-      AdviceText(status.at("hosts")), MissingText(status));
+      AdviceText(status.at("hosts")), MissingText(status) + SetAsideText(status));
 }
 
 }  // namespace stitch

@@ -2,6 +2,7 @@
 #include <sys/timex.h>
 
 #include <atomic>
+#include <csignal>
 #include <future>
 #include <optional>
 #include <thread>
@@ -12,6 +13,7 @@
 #include "base/core/log.h"
 #include "base/heap/cap.h"
 #include "base/heap/heap.h"
+#include "base/program/crash_restart.h"
 #include "base/program/flags.h"
 #include "base/program/process.h"
 #include "base/program/program.h"
@@ -169,6 +171,17 @@ void KeepNotingTime(Loop& loop, std::atomic<Nanos>& turned_at) {
   loop.OnNext(kSecond, [&] { KeepNotingTime(loop, turned_at); });
 }
 
+void GuardSlicers(NodeOptions& options) {
+  options.build = BuildId();
+  if (const auto crash = RestartAfterCrashes([] { return OverflowBytes() > 0; }))
+    options.crash = {{crash->work, crash->part}, CauseOf(*crash), crash->signal != SIGXCPU};
+  options.run_marked = [](SlicerJob job, Nanos cpu_limit, const Task& work) {
+    MarkedWork marked(job.stream, job.sequence, cpu_limit);
+    work();
+    return marked.End();
+  };
+}
+
 int RunStitcher(Flags flags) {
   flags.node.secret = NewSecret();
   flags.node.signing_key = NewSecret();
@@ -226,6 +239,7 @@ int RunStitcher(Flags flags) {
       std::clamp<size_t>(flags.node.memory / 64, kLeastThreadCacheBytes, kMostThreadCacheBytes));
   RaiseOpenFileLimit();
   CatchStopSignals();
+  GuardSlicers(flags.node);
 
   if (flags.rejoin) EmptyIfDrained(flags.data);
   const auto disk = OpenDisk(flags.data);
@@ -272,7 +286,7 @@ int RunStitcher(Flags flags) {
     });
     return future.get();
   };
-  results::IncidentLog answerer(fresh, results, store, node->disk(), now, BuildId());
+  results::IncidentLog answerer(fresh, results, store, node->disk(), now, flags.node.build);
   Places places(answerer, store, WallClock);
   std::optional<QueryService> queries;
   loop->Await([&] {

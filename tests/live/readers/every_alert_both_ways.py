@@ -35,6 +35,8 @@ from tests.live.support.script import (
 
 rules = yaml.safe_load((ROOT / "packaging/alerts.yml").read_text())
 untried = {rule["alert"] for rule in rules["groups"][0]["rules"]}
+# It takes a build with a bug, on which lab.faults.poison looks for its metric.
+untried.remove("StitchBatchesSetAside")
 for rule in rules["groups"][0]["rules"]:
     rule["for"] = "5s"
 

@@ -14,6 +14,9 @@ namespace {
 constexpr Nanos kRetryDelay = 100 * kMillisecond;
 constexpr Nanos kSurveyTimeout = 2 * kSecond;
 constexpr Nanos kTimeout = 20 * kSecond;
+// For a slicer whose batches are set aside. This release may get no further with them than the
+// last.
+constexpr Nanos kSetAsidePatience = 30 * kSecond;
 constexpr Nanos kComplaintPeriod = 10 * kSecond;
 constexpr uint64_t kBytesAtOnce = 4 << 20;
 // The seal holds these, and must fit into one value of the meta store.
@@ -227,6 +230,10 @@ void Handover::AskOwners() {
     const bool unbooked = !tenure.gaps().empty() && tenure.gaps(0).opened_in() == tenure.id() &&
                           !FindById(sealed_.supplemented(), tenure.id());
     if (unbooked || surveyed_.contains(tenure.id())) continue;
+    if (tenure.has_set_aside() && context_.loop.Steady() - began_ >= kSetAsidePatience) {
+      left_out_ = true;
+      continue;
+    }
     const pb::Member* owner = FindById(state.members(), tenure.owner());
     if (owner == nullptr || !owner->live()) return Pause("a stream's owner is down");
     wire::SeamRequest request;
@@ -273,6 +280,8 @@ wire::Catalog Handover::Conclude() const {
     seam.set_own_from(std::max(seam.own_from(), reply.data_before()));
   }
   const Ledger total = LedgerOf(sealed_);
+  // Nothing tells what a slicer that was left out holds, which its supplement will book one day.
+  if (left_out_) return catalog;
   // With a part of the residue its events are lost, and the audit must go on showing that.
   if (!has_residue_ || join::Unaccounted(total, to_be_booked) == Tally()) return catalog;
   for (const auto& [tenure, reply] : surveyed_) {

@@ -43,6 +43,7 @@ class Handover {
   Task changed_;
   Lifetime lifetime_;
   const wire::Catalog sealed_ = context_.catalogs.sealed;
+  const Nanos began_ = context_.loop.Steady();
   bool busy_ = false;
   Nanos not_before_ = 0;
   Nanos complain_at_ = 0;
@@ -52,6 +53,7 @@ class Handover {
   bool has_residue_ = true;             // All of it, like the next.
   bool has_graphs_ = true;
   std::map<TenureId, wire::SeamReply> surveyed_;
+  bool left_out_ = false;  // Some tenure that is set aside was not surveyed.
   std::optional<wire::Catalog> concluded_;
 };
 

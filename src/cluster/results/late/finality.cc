@@ -82,7 +82,7 @@ void MoveFinalMark(const pb::ControlState& state, Window final_before, wire::Cat
     first = std::min(first, from);
   };
   for (const pb::Tenure& tenure : state.roster()) {
-    if (!IsGivenUp(tenure))
+    if (!IsGivenUp(tenure) && !tenure.set_aside().retired())
       await(tenure.host(), FirstUnsupplemented(tenure, catalog.supplemented()));
   }
   for (const pb::ControlState::Refused& refused : state.refused()) {
