@@ -23,7 +23,7 @@ void* serve(void* socket) {
     pthread_mutex_lock(&lock);
     if (strstr(text, "/export")) usleep(HOLD);
     pthread_mutex_unlock(&lock);
-    if (strstr(text, "/home")) usleep(50000);
+    if (strstr(text, "/home")) usleep(100000);
     write((long)socket, reply, sizeof reply - 1);
   }
   return 0;
@@ -41,7 +41,7 @@ clients, hold = (8, 12000) if CONTROL else (48, 2000)
 need(run("cc", "-O1", "-pthread", f"-DHOLD={hold}", "-o", "app", "app.c").returncode == 0, "cc")
 recorder = spawn([STITCH, "record", "--output=r.stitch", "--", "./app"], "record")
 until(lambda: listening(8001), 60, "the server")
-home = Load([8001], ["/home"], 500, 22, threads=120)
+home = Load([8001], ["/home"], 600, 22, threads=240)
 time.sleep(12)
 Load([8001], ["/export"], 5000, 10, threads=clients).wait()
 home.wait()

@@ -1,53 +1,56 @@
-"""A collector was there when the cluster had one stitcher. Two more joined, and all ran on.
+"""A site goes down. The machine with etcd and the first stitcher comes back with a new disk.
 
-Later the machine with etcd and the first stitcher comes back with a new disk, while the other two
-are down. They return 15 s later with sound disks, and must get their cluster back. The collector
-must not go over to a cluster that "has no data, and has at most half as many stitchers".
+A traced host boots too, with its old spool. The other two stitchers return 15 s later with sound
+disks, and must get their cluster back. The collector had been started when the cluster had one
+stitcher, and is killed.
 
-CONTROL=1: the collector starts once all three run. SEEDS=3: its --cluster names all three, and the
-two are away for 80 s.
+HOW=clean: it was started once all three ran, names all three, and is stopped with SIGTERM.
+CONTROL=1: it was started once all three ran, and is killed.
 """
 
 import os
 import shutil
+import signal
 import time
 
 from tests.live.support.cluster import Cluster
 from tests.live.support.script import CONTROL, err, kill, log, need, until, verdict
 from tests.live.support.upkeep import Host, status_of, within
 
-SEEDS = int(os.environ.get("SEEDS", 1))
+CLEAN = os.environ.get("HOW") == "clean"
+EARLY = not CLEAN and not CONTROL
 cluster = Cluster(1)
-cluster.addrs = ",".join(map(cluster.addr, range(SEEDS)))
+cluster.addrs = ",".join(map(cluster.addr, range(3 if CLEAN else 1)))
 web = Host(cluster, "web", 8001)
-if not CONTROL:
+if EARLY:
     web.collect()
     until(lambda: status_of(cluster).get("hosts"), 30, "the host")
 for i in 1, 2:
     cluster.start(i)
 until(lambda: cluster.ready(3), 30, "three stitchers")
-if CONTROL:
+if not EARLY:
     web.collect()
 until(lambda: status_of(cluster).get("repairing") is False, 60, "two copies")
 web.load()
-time.sleep(8)
+time.sleep(20)
 web.rest()
 cluster.late()
 before = web.listed()
 need(before > 100 and not status_of(cluster)["repairing"], "too few requests, or copies")
-log("owner:", status_of(cluster)["hosts"][0]["owner"])
+kill(web.collector, signal.SIGTERM if CLEAN and not CONTROL else signal.SIGKILL)
 for process in *cluster.node.values(), cluster.etcd[0]:
     kill(process)
 shutil.rmtree("etcd0")
 shutil.rmtree("node0")
 cluster.start_etcd(0, "--bootstrap")
 cluster.start(0)
-time.sleep(15 if SEEDS == 1 else 80)
-log("the empty stitcher lists", web.listed(), "; gone over:", "going over" in err(web.collector))
+web.collect()
+time.sleep(15)
+log("the empty stitcher lists", web.listed())
 for i in 1, 2:
     cluster.start(i)
-within(20, lambda: web.listed() == before)
-ended = {i: err(node)[-100:] for i, node in cluster.node.items() if node.poll() is not None}
+within(15, lambda: web.listed() == before)
+ended = {i: err(node)[-60:] for i, node in cluster.node.items() if node.poll() is not None}
 verdict(
     web.listed() == before and not ended,
     f"{web.listed()} of {before} final requests are listed; stitchers that have exited: {ended}",
