@@ -47,7 +47,8 @@ def send_other_hosts(cluster, folder, seconds):
 
 @pytest.mark.parametrize("flags, later", [(["--shift"], False), (["--shift"], True), ([], True)])
 def test_a_killed_replay_goes_on_and_counts_once(tmp_path, flags, later):
-    events = record(tmp_path / "in", 4)
+    # The seconds up to the other hosts' end become final without it, so most must come after.
+    events = record(tmp_path / "in", 30 if flags and later else 4)
     limit = ["--", "--silence-limit=2s"] if later else []
     with Cluster(tmp_path / "cluster", 1, flags=limit) as cluster:
         with start(cluster, *flags, "--speed=0.5", tmp_path / "in") as replay:
