@@ -11,7 +11,7 @@ A request in a convoy waits behind hundreds of threads, each for a moment. Namin
 - A group that is itself light joins the one with no name. If it took the CPU from another process, it first joins a group for its own process, since `why` names such neighbours by that.
 - Kinds, locks, leads, reasons and stacks stay as they are. So does the latest segment, by which an open hop is known.
 
-Groups live for one path, so no checkpoint has them, and the format of hops is unchanged: answers already read a missing `tid` as "several". `FindBlocker` found the holders' endpoint by their tids. For a group it now takes the requests that waited for the same lock.
+Groups live for one path, so no checkpoint has them, and the format of hops is unchanged: answers already read a missing `tid` as "several". `FindBlocker` found the holders' endpoint by their tids. For a group it first took the requests that waited for the same lock, which [blamed the victims](../bugs/slicer/convoy-blamed-its-victims.md). It now follows a few light holders that are drawn at random and keep their tids.
 
 `path/convoys.cc` sums a mutex's spans by the holder's name and state, if a wait has over 128 of them. It also counts each thread's time in 1,024 buckets. A collision can only make a thread seem heavier, so none of over a 32nd is missed, even one that takes the lock for a moment again and again. Heavy holders, and holders whose own waits must be followed, are then explained one by one as before.
 

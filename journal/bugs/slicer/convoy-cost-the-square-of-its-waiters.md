@@ -8,4 +8,4 @@
 
 **Cost.** In a hop with over 32 held segments, a holder with under a 32nd of the wait has no `tid`.
 
-**Tests.** `Convoy.*`, `Groups.*` and `Scenes.AGroupHoldsALockForTheRequestsThatWaitedForItToo`.
+**Tests.** `Convoy.*`, `Groups.*` and `Scenes.AGroupHoldsALockForTheRequestsOfItsWitnesses`.

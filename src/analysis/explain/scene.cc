@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kMostWaiters = 32;
 constexpr double kMost = 0.6;
+// The slicer may put a holder in a group if it has at most one part in so many of the held time.
+constexpr double kLightPart = 32;
 // Of the time, for calls that overlap as a place changes hands.
 constexpr double kAboveCeiling = 0.02;
 
@@ -89,29 +91,38 @@ struct Claims {
   std::map<std::string, std::map<const Hop*, Nanos>> kept;
 };
 
-// The tid of the hop's worker that was the holder in the wait of `own`, or 0. A holder with no tid
-// is a group. Its threads took turns, so they are known by having waited for the same thing.
-uint32_t WorkerThatHeld(const Hop& hop, const Hop& own, const Segment& wait) {
-  const Actor& holder = own.actors[wait.holder];
-  const auto workers = std::span(hop.actors).first(hop.workers);
-  if (holder.tid != 0) return std::ranges::count(workers, holder.tid, &Actor::tid) ? holder.tid : 0;
-  const auto lock = [](const Hop& of, const Segment& one) {
-    return one.lock != kNone ? of.locks[one.lock].address : 0;
-  };
-  for (const Segment& other : hop.segments) {
-    if (other.kind != wait.kind || other.behind != kNone || other.actor >= workers.size() ||
-        lock(hop, other) != lock(own, wait))
-      continue;
-    const Actor& worker = workers[other.actor];
-    if (hop.tier == own.tier && (holder.name.empty() || holder.name == worker.name))
-      return worker.tid;
+// Who kept one waiter waiting. Light holders may be in groups, which have no tid and so lead to no
+// request. The slicer leaves a few of them out at random, as witnesses of the rest.
+class Holders {
+ public:
+  void Add(uint32_t tid, Kind doing, double time) {
+    (tid != 0 ? named_[{tid, doing}] : grouped_[doing]) += time;
+    by_thread_[tid] += time;
+    total_ += time;
   }
-  return 0;
-}
+  // By tid and what it did.
+  const auto& named() const { return named_; }
+  const auto& grouped() const { return grouped_; }
+  double Grouped(Kind doing) const { return grouped_.contains(doing) ? grouped_.at(doing) : 0; }
+  bool IsWitness(uint32_t tid) const { return kLightPart * by_thread_.at(tid) <= total_; }
+  double Witnessed(Kind doing) const {
+    double time = 0;
+    for (const auto& [who, ns] : named_)
+      time += who.second == doing && IsWitness(who.first) ? ns : 0;
+    return time;
+  }
 
-// Shares out `time`, for which the waiter saw its holder as in `wait`, among that one's other hops.
-void ShareOut(const Scene& scene, const Waiter& waiter, const Segment& wait, double time,
-              Claims& claims) {
+ private:
+  std::map<std::pair<uint32_t, Kind>, double> named_;
+  std::map<Kind, double> grouped_;
+  std::map<uint32_t, double> by_thread_;
+  double total_ = 0;
+};
+
+// Shares out `time`, for which the waiter saw the thread at `doing`, among the thread's other hops.
+// It counts `weight` times.
+void ShareOut(const Scene& scene, const Waiter& waiter, uint32_t tid, Kind doing, double time,
+              double weight, Claims& claims) {
   const Hop& own = waiter.hop();
   time *= Part(own.end - waiter.from, own.end - own.start);
   std::map<std::string, double> claimed;
@@ -120,9 +131,10 @@ void ShareOut(const Scene& scene, const Waiter& waiter, const Segment& wait, dou
     for (const Node& node : OwnNodes(request)) {
       const Hop& hop = node.hop;
       const Nanos overlap = std::min(hop.end, own.end) - std::max(hop.start, waiter.from);
-      if (overlap <= 0 || &hop == &own || hop.host != own.host) continue;
-      const uint32_t tid = WorkerThatHeld(hop, own, wait);
-      const Nanos kept = tid != 0 ? TimeAt(hop, tid, wait.doing) : 0;
+      if (overlap <= 0 || &hop == &own || hop.host != own.host ||
+          std::ranges::count(std::span(hop.actors).first(hop.workers), tid, &Actor::tid) == 0)
+        continue;
+      const Nanos kept = TimeAt(hop, tid, doing);
       if (kept == 0) continue;
       const std::string endpoint = EndpointOf(request);
       claimed[endpoint] += std::min(kept, overlap);
@@ -132,8 +144,35 @@ void ShareOut(const Scene& scene, const Waiter& waiter, const Segment& wait, dou
     }
   }
   for (const auto& [endpoint, ns] : claimed)
-    claims.by_endpoint[endpoint] += ns * std::min(time / total, 1.0);
-  claims.by_endpoint[""] += std::max(time - total, 0.0);
+    claims.by_endpoint[endpoint] += weight * ns * std::min(time / total, 1.0);
+  claims.by_endpoint[""] += weight * std::max(time - total, 0.0);
+}
+
+// The groups' time at each thing goes to the requests of the witnesses that did the same.
+Claims ClaimsOn(const Scene& scene, const std::vector<std::pair<Waiter, Holders>>& waits) {
+  std::map<Kind, double> grouped, witnessed;
+  for (const auto& [waiter, holders] : waits) {
+    for (const auto& [doing, time] : holders.grouped()) {
+      grouped[doing] += time;
+      if (holders.Witnessed(doing) > 0) witnessed[doing] += time;
+    }
+  }
+  Claims claims;
+  for (const auto& [doing, time] : grouped) {
+    if (witnessed[doing] == 0) claims.by_endpoint[""] += time;
+  }
+  for (const auto& [waiter, holders] : waits) {
+    for (const auto& [who, time] : holders.named()) {
+      const auto [tid, doing] = who;
+      double weight = 1;
+      if (time > 0 && holders.Grouped(doing) > 0 && holders.IsWitness(tid)) {
+        weight +=
+            holders.Grouped(doing) / holders.Witnessed(doing) * grouped[doing] / witnessed[doing];
+      }
+      ShareOut(scene, waiter, tid, doing, time, weight, claims);
+    }
+  }
+  return claims;
 }
 
 // The slicer notes every wait for a thread that serves one request at a time.
@@ -211,13 +250,12 @@ std::optional<Blocker> FindBlocker(const Scene& scene, const Place& wait) {
   std::map<Kind, double> doing;
   std::map<Blocker::Awaited, double> awaited;
   std::map<std::string, double> victims;
-  Claims claims;
+  std::vector<std::pair<Waiter, Holders>> waits;
   double total = 0;
   double known = 0;
   for (const Waiter& waiter : LongestWaiters(scene, wait)) {
     const Hop& hop = waiter.hop();
-    // By the holder's tid, or a group's name, and what it did.
-    std::map<std::tuple<uint32_t, std::string_view, Kind>, std::pair<const Segment*, double>> seen;
+    Holders& holders = waits.emplace_back(waiter, Holders()).second;
     total += waiter.waited;
     victims[EndpointOf(*waiter.request)] += waiter.waited;
     for (const Step* step : waiter.steps) {
@@ -231,13 +269,11 @@ std::optional<Blocker> FindBlocker(const Scene& scene, const Place& wait) {
       held[HeldIn(hop, felt)] += step->duration;
       doing[felt.doing] += step->duration;
       awaited[AwaitedIn(*waiter.request, *step)] += step->duration;
-      auto& [one, time] = seen[{holder.tid, holder.tid == 0 ? holder.name : "", felt.doing}];
-      one = &felt;
-      time += step->duration;
+      holders.Add(holder.tid, felt.doing, step->duration);
     }
-    for (const auto& [what, sum] : seen) ShareOut(scene, waiter, *sum.first, sum.second, claims);
   }
   if (known <= kMost * total) return std::nullopt;
+  Claims claims = ClaimsOn(scene, waits);
   Blocker blocker{.held = Leading(held, kMost).value_or(Blocker::kWorker),
                   .tier = std::string(wait.tier),
                   .host = std::string(wait.host),

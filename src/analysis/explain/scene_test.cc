@@ -86,23 +86,27 @@ TEST_F(Scenes, ARequestOfAnotherTimeBlocksNothing) {
   EXPECT_EQ(BlockerOf(Kind::kQueue).endpoint, "");
 }
 
-TEST_F(Scenes, AGroupHoldsALockForTheRequestsThatWaitedForItToo) {
+// Exports sleep under the lock. The others sleep for longer, but after they have let it go.
+TEST_F(Scenes, AGroupHoldsALockForTheRequestsOfItsWitnesses) {
   const auto add = [&](const Route& route, uint32_t tid, Nanos waited, Nanos slept) {
     Draft request = Arrive(route, 0, tid);
-    request.hop(0).actors[1] = {};
-    if (waited > 0) {
-      request.Spend(0, {.duration = waited,
+    request.hop(0).actors = {{"web", tid}, {"web"}, {"web", 100 + tid % 7}};
+    const auto wait = [&](uint32_t holder, Nanos duration) {
+      request.Spend(0, {.duration = duration,
                         .kind = Kind::kLock,
                         .actor = 0,
-                        .holder = 1,
+                        .holder = holder,
                         .doing = Kind::kSleep});
-    }
+    };
+    if (waited > 0) wait(1, waited);
+    if (waited > 0 && tid % 2 == 0) wait(2, Ms(2));
     request.Spend(0, {.duration = slept, .kind = Kind::kSleep, .actor = 0});
     Finish(request);
   };
   for (uint32_t i = 0; i < 50; ++i) {
     add(kExport, 100 + i, (i + 1) * Ms(2), Ms(2));
-    add(kHome, 200 + i, 0, Ms(100));
+    add(kHome, 200 + i, (i + 1) * Ms(2), Ms(50));
+    add(kHome, 300 + i, 0, Ms(100));
   }
   EXPECT_EQ(BlockerOf(Kind::kLock).endpoint, "GET /export");
   EXPECT_EQ(BlockerOf(Kind::kLock).each, Ms(2));

@@ -60,11 +60,10 @@ class Convoy {
     // A bucket has at least the time of each of its threads, so no heavy one is missed.
     light_ = (time.end - time.begin - unheld) / kNamedPart;
     waiter_ = waiter;
+    DrawWitness(holders, time);
     if (std::ranges::max(weights_) <= light_ && weights_[BucketOf(waiter)] == 0) return;
     ForEachHold(holders, time, [&](Interval span, const Activity& hold) {
-      if (!IsHeavy(hold) || !MayBeSummed(hold)) return;
-      sums_.Add(SortOf(hold), span.begin - span.end);
-      singles_.emplace_back(span, hold);
+      if (IsHeavy(hold) && MayBeSummed(hold)) TakeOut(span, hold);
     });
   }
 
@@ -83,6 +82,26 @@ class Convoy {
  private:
   bool IsHeavy(const Activity& hold) const {
     return (weights_[BucketOf(hold.other)] > light_ || hold.other == waiter_) && hold.other != 0;
+  }
+
+  void TakeOut(Interval span, const Activity& hold) {
+    sums_.Add(SortOf(hold), span.begin - span.end);
+    singles_.emplace_back(span, hold);
+  }
+
+  // The hold at a random moment is left out of the sums, so that the groups have a witness.
+  void DrawWitness(const Timeline& holders, Interval time) {
+    constexpr int kDraws = 8;
+    for (int draw = 0; draw < kDraws && time.begin < time.end; ++draw) {
+      const auto moment =
+          static_cast<Nanos>(Mix(time.begin + draw, waiter_) % (time.end - time.begin));
+      const ptrdiff_t index = holders.Before(time.end - moment);
+      if (index < 0) continue;
+      const auto& [start, hold] = holders[index];
+      if (hold.other == 0 || !IsSummed(hold)) continue;
+      const Nanos end = index + 1 < std::ssize(holders) ? holders[index + 1].start : time.end;
+      return TakeOut({std::max(start, time.begin), std::min(end, time.end)}, hold);
+    }
   }
 
   void SumAll(const Timeline& holders, Interval time) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "analysis/slice/sums.h"
 
@@ -37,6 +38,26 @@ struct Likeness {
 
 Likeness LikenessOf(const Share& share) {
   return {{share.owner, share.behind, share.lead, share.reason}, share.stack, share.holder_stack};
+}
+
+// For each sort of wait and each thing that its holders did, draws one of the light threads with a
+// chance in proportion to its time. Such a witness keeps its name, since only a thread leads to the
+// request for which a lock or a worker was held.
+void DrawWitnesses(const std::vector<Detail>& waits, const std::vector<Share>& shares,
+                   absl::flat_hash_set<Id>& named) {
+  absl::flat_hash_map<std::pair<uint64_t, Kind>, std::pair<Id, uint64_t>> drawn;
+  for (const Share& share : shares) {
+    const Owner wait = FeltAs(waits, share.owner, share.behind);
+    const bool by_a_thread =
+        wait.holder != 0 && wait.holder != wait.actor && wait.holder < Groups::kAnyThreads;
+    if (!by_a_thread || wait.kind == Kind::kRunqueue || share.duration <= 0 ||
+        named.contains(wait.holder))
+      continue;
+    auto& [witness, total] = drawn[{SortOf(wait), wait.doing}];
+    total += share.duration;
+    if (std::cmp_less(Mix(total, wait.actor) % total, share.duration)) witness = wait.holder;
+  }
+  for (const auto& [sort, draw] : drawn) named.insert(draw.first);
 }
 
 }  // namespace
@@ -128,6 +149,7 @@ bool Groups::WidenLight(Host& host, std::vector<Detail>& waits, std::vector<Shar
   ForEachOther(shares[0], [&](Id id) { heavy.insert(id); });
   for (uint8_t wait = shares[0].behind; wait != 0; wait = waits[wait - 1].behind)
     ForEachOther(waits[wait - 1], [&](Id id) { heavy.insert(id); });
+  DrawWitnesses(waits, shares, heavy);
 
   bool any = false;
   const auto widen = [&](auto& part) {

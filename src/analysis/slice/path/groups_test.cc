@@ -1,5 +1,6 @@
 // Convoys with a known truth: who held the lock, when, and doing what.
 #include <random>
+#include <set>
 
 #include "analysis/slice/trace_test.h"
 #include "trace/event/awaited.h"
@@ -113,6 +114,26 @@ TEST_P(Convoy, AGroupHasOnlyANameThatItsThreadsShareAndKeepsTheirStacks) {
   EXPECT_EQ(group.tid, 0);
   EXPECT_EQ(longest.doing, Kind::kSleep);
   EXPECT_EQ(hop.stacks.at(longest.holder_stack), "pay\n");
+}
+
+TEST_P(Convoy, EachHopNamesALightHolderThatReallyHeldItUp) {
+  std::set<Id> witnesses;
+  for (const Hop& hop : sliced.hops) {
+    if (Before(hop).size() < 200) continue;
+    std::map<Id, Nanos> truth;
+    for (const Hold& hold : Before(hop)) truth[hold.thread] += hold.end - hold.begin;
+    bool named = false;
+    for (const Segment& segment : hop.segments) {
+      const Id thread = segment.holder != kNone ? hop.actors[segment.holder].tid : 0;
+      if (thread == 0) continue;
+      ASSERT_LE(segment.duration / kUnit, truth[thread]);
+      if (32 * truth[thread] > Spent(hop, Kind::kLock)) continue;
+      named = true;
+      witnesses.insert(thread);
+    }
+    ASSERT_TRUE(named);
+  }
+  EXPECT_GT(witnesses.size(), 20);
 }
 
 INSTANTIATE_TEST_SUITE_P(, Convoy,
