@@ -28,8 +28,9 @@ Forest::Forest(std::span<const std::string_view> bundles) {
   size_t roots = 0;
   for (size_t i = 0; i < bundles.size(); ++i) {
     reader_.Read(bundles[i], [&](PackedHop hop, uint64_t tag) {
-      const auto role = static_cast<Role>(tag % 3);
-      arrived.emplace_back() = {hop, static_cast<uint32_t>(tag / 3), reader_.bundles() - 1, role};
+      const auto role = RoleOfTag(tag);
+      arrived.emplace_back() = {hop, static_cast<uint32_t>(RequestOfTag(tag)),
+                                reader_.bundles() - 1, role};
       roots += role == Role::kRoot ? 1 : 0;
     });
   }

@@ -138,6 +138,8 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
     const StreamId stream = share.Attendant();
     for (const uint64_t server : share.servers) servers_.Add({server, window, stream});
     ForEachRange(share.calls, cover);
+    ForEachRange(share.disowned,
+                 [&](const CallRange& call) { AddCovers(call, kAmbiguousCall, window, covers); });
     ForEachSkeleton(share.whole ? input->skeletons.view() : "", [&](const Skeleton& hop) {
       if (!hop.open()) ForEachRange(hop.ranges(), cover);
     });

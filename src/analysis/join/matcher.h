@@ -75,6 +75,12 @@ class Matcher {
       if (keys.window < end) std::ranges::for_each(keys.open_hops, visit);
     }
   }
+  // Calls `visit(window, shares)` for each window before `end` that is not settled.
+  void ForEachWindowRead(Window end, const auto& visit) const {
+    for (const WindowKeys& keys : windows_) {
+      if (keys.window < end && !keys.waited) visit(keys.window, keys.shares);
+    }
+  }
   void ForEachWaiting(Window end, const auto& visit) const {
     for (const WindowKeys& keys : windows_) {
       if (keys.window >= end) continue;

@@ -18,7 +18,22 @@ Share Share::Decode(std::string_view bytes) {
     *section = in.String();
   }
   if (!in.done()) share.unanswered = in.String();
+  if (!in.done()) share.disowned = in.String();
   return share;
+}
+
+std::string Share::Encode() const {
+  WireWriter out;
+  out.Fixed(stream);
+  out.Fixed<uint8_t>(whole);
+  EncodeLedger(ledger, out);
+  out.Varint(servers.size());
+  for (const uint64_t server : servers) out.Fixed(server);
+  for (const auto section : {attendances, uses, specimens, probes, calls, open_calls})
+    out.String(section);
+  if (!unanswered.empty() || !disowned.empty()) out.String(unanswered);
+  if (!disowned.empty()) out.String(disowned);
+  return out.Take();
 }
 
 StreamId Share::Attendant() const {
@@ -57,18 +72,19 @@ void Splitter::SplitCalls(std::string_view ranges) {
 }
 
 std::string Splitter::Finish(StreamId stream, size_t linker) const {
-  WireWriter out;
-  out.Fixed(stream);
-  out.Fixed<uint8_t>(sections_.size() == 1);
-  EncodeLedger(linker == 0 ? host_.ledger : Ledger(), out);
-  out.Varint(servers_.size());
-  for (const uint64_t server : servers_) out.Fixed(server);
-  out.String(host_.attendance);
-  const auto& [uses, specimens, probes, calls, open_calls] = sections_[linker];
-  for (const WireWriter* section : {&uses, &specimens, &probes, &calls, &open_calls})
-    out.String(section->view());
-  if (unanswered_.size() > 0) out.String(unanswered_.view());
-  return out.Take();
+  const Sections& own = sections_[linker];
+  const Share share{.stream = stream,
+                    .whole = sections_.size() == 1,
+                    .ledger = linker == 0 ? host_.ledger : Ledger(),
+                    .servers = servers_,
+                    .attendances = host_.attendance,
+                    .uses = own.uses.view(),
+                    .specimens = own.specimens.view(),
+                    .probes = own.probes.view(),
+                    .calls = own.calls.view(),
+                    .open_calls = own.open_calls.view(),
+                    .unanswered = unanswered_.view()};
+  return share.Encode();
 }
 
 }  // namespace stitch::join

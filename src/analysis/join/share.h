@@ -50,7 +50,10 @@ struct Share {
   std::string_view calls;         // For CallRange::Decode.
   std::string_view open_calls;    // Likewise.
   std::string_view unanswered;    // For WireReader::Fixed<Unanswered>. Every linker gets them all.
+  // Only among loose records: the calls of hops that were booked as unmatched. Like `calls`.
+  std::string_view disowned;
 
+  std::string Encode() const;
   // Throws Error.
   static Share Decode(std::string_view bytes);
   // Its stream as the roll knows it, or 0.

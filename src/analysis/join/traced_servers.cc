@@ -29,6 +29,14 @@ std::vector<uint64_t> TracedServers::AllOf(Window window, Window visible) const 
   return keys;
 }
 
+std::vector<uint64_t> TracedServers::AllIn(Window window) const {
+  std::vector<uint64_t> keys;
+  for (const auto& [key, seen] : seen_) {
+    if (seen == window) keys.push_back(key);
+  }
+  return keys;
+}
+
 std::vector<uint64_t> TracedServers::OfStream(StreamId stream, Window window) const {
   std::vector<uint64_t> keys;
   for (auto entry = by_stream_.lower_bound({{stream, 0}, INT64_MIN});

@@ -29,6 +29,8 @@ class TracedServers {
 
   // In order, the keys for a request of `window`, which reads the records up to `visible`.
   std::vector<uint64_t> AllOf(Window window, Window visible) const;
+  // Those that were seen in just that window.
+  std::vector<uint64_t> AllIn(Window window) const;
   // Those of one stream, within the horizon of `window`.
   std::vector<uint64_t> OfStream(StreamId stream, Window window) const;
   // The servers that were new to their streams, since the last call.

@@ -21,6 +21,8 @@ enum class Role : uint8_t { kRoot, kCallee, kOpen };
 constexpr uint64_t TagOf(uint32_t request, Role role) {
   return uint64_t{request} * 3 + static_cast<uint8_t>(role);
 }
+constexpr uint64_t RequestOfTag(uint64_t tag) { return tag / 3; }
+constexpr Role RoleOfTag(uint64_t tag) { return static_cast<Role>(tag % 3); }
 
 struct CallRef {
   uint32_t node = 0;

@@ -1,5 +1,6 @@
 #include "analysis/skeleton/gathering.h"
 
+#include "analysis/skeleton/loose.h"
 #include "base/core/error.h"
 
 namespace stitch::linking {
@@ -7,12 +8,13 @@ namespace stitch::linking {
 using join::Role;
 
 Gatherer::Gatherer(const join::Run& run, Seat seat, join::Matcher& matcher, TrailSkeletons& trails,
-                   bool preview)
+                   bool preview, LooseNotes* loose)
     : run_(run),
       seat_(seat),
       preview_(preview),
       matcher_(matcher),
       trails_(trails),
+      loose_(loose),
       pulls_for_(seat.linkers, PullWriter(run)),
       members_for_(seat.linkers, MemberWriter(run)) {}
 
@@ -52,6 +54,8 @@ inline void Gatherer::Take(const join::HeldHop& held, join::RootPlace root, Wind
                            join::Purpose purpose) {
   if (purpose == join::kDrop) return;
   const Held hop = Held::Of(held);
+  if (loose_ != nullptr && loose_->NoteSettled(hop, window, purpose)) [[unlikely]]
+    return;
   if (IsBooking(purpose)) return Of(window).Book(*hop.skeleton, ReasonOf(purpose));
   Add(hop, root, window, RoleOf(purpose));
 }
@@ -112,7 +116,7 @@ std::map<Window, Gathering> Gatherer::Finish(std::span<const Bytes> letters, Exc
     Of(run_.Booking(held.window())).open_hops.push_back(Held::Of(held));
   });
   matcher_.Expire(run_, [&](const join::HeldHop& held, Window window) {
-    Of(window).Book(*Held::Of(held).skeleton, Unmatched::kOverLimit);
+    Take(held, {}, window, join::BookAs(Unmatched::kOverLimit));
   });
   return std::move(windows_);
 }

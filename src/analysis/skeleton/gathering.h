@@ -14,6 +14,8 @@
 
 namespace stitch::linking {
 
+class LooseNotes;
+
 // One of a request's hops or trails.
 struct Member {
   Held hop;         // It has no skeleton if another linker holds it.
@@ -36,13 +38,18 @@ struct Gathering {
   std::vector<Member> others;         // In no order.
   std::vector<Callee> callees;        // For a preview: those of them that are closed hops.
   std::vector<Held> open_hops;
+  // These three are only for keeping loose requests apart. The tags are those of loose.h.
+  std::vector<std::pair<Held, uint32_t>> tagged;
+  std::vector<bool> strangers;  // By request: nothing shows who its client is.
+  std::optional<Task::Apart> apart;
 };
 
 // One linker's part of one run. All throws Error.
 class Gatherer {
  public:
+  // `loose` may be null.
   Gatherer(const join::Run& run, Seat seat, join::Matcher& matcher, TrailSkeletons& trails,
-           bool preview);
+           bool preview, LooseNotes* loose);
 
   // Finds the roots, and pulls their hops as far as this linker has them.
   void Begin();
@@ -79,6 +86,7 @@ class Gatherer {
   const bool preview_;
   join::Matcher& matcher_;
   TrailSkeletons& trails_;
+  LooseNotes* const loose_;
   join::Claimer<Gatherer> claimer_{*this, seat_.index, run_, matcher_};
   std::map<Window, Gathering> windows_;
   std::pair<const Window, Gathering>* last_ = nullptr;

@@ -1,5 +1,6 @@
 #include "analysis/skeleton/linker.h"
 
+#include "analysis/skeleton/loose.h"
 #include "analysis/skeleton/planning.h"
 #include "base/core/error.h"
 
@@ -7,7 +8,7 @@ namespace stitch::linking {
 
 Linker::Linker(const LinkerOptions& options, std::string_view residue)
     : options_(options), matcher_(options.lookahead, options.preview.has_value()) {
-  const join::Residue decoded = join::Residue::Decode(residue);
+  join::Residue decoded = join::Residue::Decode(residue);
   if (!decoded.waiting.empty() || !decoded.trails.empty())
     throw Error("a linker was given the residue of a join partition");
   for (const join::WindowBytes& push : decoded.shares) {
@@ -16,6 +17,7 @@ Linker::Linker(const LinkerOptions& options, std::string_view residue)
     trails_.Add(waiting.lot, waiting.trails);
   }
   matcher_.AddResidue(decoded);
+  if (!options.preview) first_state_ = StateWithoutHops(std::move(decoded));
 }
 
 Linker::~Linker() = default;
@@ -28,19 +30,25 @@ void Linker::Add(Arrival arrival) {
   trails_.Add(arrival.lot, std::move(arrival.trails));
 }
 
-Plan Linker::Link(WindowRange windows, bool everything) {
+Plan Linker::Link(WindowRange windows, bool everything, const Apartness* apart) {
   STITCH_CHECK(options_.seat.linkers == 1);
-  Begin(windows, everything);
+  Begin(windows, everything, apart);
   Excerpts none;
   Caution calm;
   return Finish({}, none, calm);
 }
 
-Outbox Linker::Begin(WindowRange windows, bool everything) {
+Outbox Linker::Begin(WindowRange windows, bool everything, const Apartness* apart) {
   STITCH_CHECK(!gatherer_ && frontier_ <= windows.begin && windows.begin < windows.end);
   run_ = {windows, options_.lookahead, everything, steps_.TakeWithin(windows, everything)};
+  std::optional<std::string> state;
+  if (apart != nullptr && apart->saves_state)
+    state = frontier_ == INT64_MIN ? first_state_ : StateWithoutHops(matcher_.Save());
+  first_state_ = std::string();
+  if (apart != nullptr)
+    loose_ = std::make_unique<LooseNotes>(run_, options_.seat, *apart, std::move(state));
   gatherer_ = std::make_unique<Gatherer>(run_, options_.seat, matcher_, trails_,
-                                         options_.preview.has_value());
+                                         options_.preview.has_value(), loose_.get());
   gatherer_->Begin();
   return gatherer_->TakePulls();
 }
@@ -65,6 +73,7 @@ Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution&
   }
   Plan plan;
   auto suspects = matcher_.origins().TakeSuspects(run);
+  if (loose_) loose_->AddTo(gatherings, matcher_, trails_, suspects);
   Doubter doubter(caution, matcher_.origins());
   for (auto& [window, gathering] : gatherings) {
     AddTasks(std::move(gathering),
@@ -75,6 +84,7 @@ Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution&
     if (!matcher_.servers().Has(server.key)) doubter.NoteUntraced(server);
   }
   gatherer_.reset();
+  loose_.reset();
   frontier_ = run.windows.end;
   matcher_.Close(run);
   matcher_.servers().Forget(frontier_);
@@ -106,6 +116,12 @@ Bytes Linker::Save() const {
     residue.shares.push_back({push, lot.window});
   }
   return Bytes(residue.Encode());
+}
+
+bool Linker::holds_hops() const {
+  bool holds = false;
+  matcher_.ForEachWaiting(frontier_, [&](const auto&) { holds = true; });
+  return holds;
 }
 
 HopsByLot Linker::Waiting() const {

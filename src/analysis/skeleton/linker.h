@@ -23,6 +23,8 @@
 namespace stitch::linking {
 
 class Gatherer;
+class LooseNotes;
+struct Apartness;
 
 // Plans depend on all of these.
 struct LinkerOptions {
@@ -43,11 +45,12 @@ class Linker {
   // For a lone linker. Links the next windows, with the result of linking them one by one. It reads
   // the pushes up to `lookahead` windows later, and a host whose push is not there counts as
   // missing. `everything` says that none follow, so nothing may stay open.
-  Plan Link(WindowRange windows, bool everything = false);
+  // With `apart`, the tasks are for AssembleApart.
+  Plan Link(WindowRange windows, bool everything = false, const Apartness* apart = nullptr);
 
   // The same for several. Each does this, and gets the others' letters of the call before:
   //   Begin, then Pull until a round in which none asks, then Lend, then Finish
-  Outbox Begin(WindowRange windows, bool everything);
+  Outbox Begin(WindowRange windows, bool everything, const Apartness* apart = nullptr);
   Outbox Pull(std::span<const Bytes> letters);
   Outbox Lend(std::span<const Bytes> letters, const Lender& lend);
   // The plan may name the lots in `borrowed`. `hands` is as for AddTasks.
@@ -60,6 +63,8 @@ class Linker {
   Bytes Save() const;
   // The hops of the linked windows that a later plan may name.
   HopsByLot Waiting() const;
+  // Whether any of those is no trail.
+  bool holds_hops() const;
   // It holds nothing, so windows without pushes would all be empty.
   bool idle() const { return matcher_.idle() && trails_.empty(); }
   // Those that later runs will meet.
@@ -80,6 +85,8 @@ class Linker {
   join::ClockSteps steps_;
   join::Run run_;
   std::unique_ptr<Gatherer> gatherer_;  // During a run.
+  std::unique_ptr<LooseNotes> loose_;   // During a run that keeps loose requests apart.
+  std::string first_state_;  // Until the first run, which is when the matcher loads its residue.
 };
 
 }  // namespace stitch::linking

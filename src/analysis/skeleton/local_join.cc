@@ -53,9 +53,28 @@ const Stock& LocalJoin::Find(size_t linker, LotId lot) const {
 }
 
 std::vector<Piece> LocalJoin::Settle(WindowRange windows, bool everything) {
+  std::vector<Piece> pieces;
+  Run(windows, everything, nullptr,
+      [&](const auto& task, auto parcels) { pieces.push_back(Assemble(task, parcels)); });
+  return pieces;
+}
+
+std::multimap<Window, Parted> LocalJoin::SettleApart(WindowRange windows, bool everything,
+                                                     const Apartness& apart,
+                                                     std::vector<Bytes>& states) {
+  std::multimap<Window, Parted> all;
+  Run(windows, everything, &apart, [&](const auto& task, auto parcels) {
+    all.emplace(task.window, AssembleApart(task, parcels));
+    if (task.apart->state) states.emplace_back(*task.apart->state);
+  });
+  return all;
+}
+
+void LocalJoin::Run(WindowRange windows, bool everything, const Apartness* apart,
+                    const Assembling& assemble) {
   const size_t count = linkers_.size();
   std::vector<Outbox> outboxes(count);
-  for (size_t i = 0; i < count; ++i) outboxes[i] = linkers_[i].Begin(windows, everything);
+  for (size_t i = 0; i < count; ++i) outboxes[i] = linkers_[i].Begin(windows, everything, apart);
   for (bool asks = true; asks; ++rounds_) {
     asks = std::ranges::any_of(outboxes, &Outbox::asks);
     const auto inboxes = Deliver(outboxes);
@@ -65,7 +84,6 @@ std::vector<Piece> LocalJoin::Settle(WindowRange windows, bool everything) {
     }
   }
   const auto inboxes = Deliver(outboxes);
-  std::vector<Piece> pieces;
   for (size_t i = 0; i < count; ++i) {
     Excerpts borrowed;
     Caution calm;
@@ -75,7 +93,7 @@ std::vector<Piece> LocalJoin::Settle(WindowRange windows, bool everything) {
       std::vector<Parcel> parcels;
       parcels.reserve(task.orders.size());
       for (const Order& order : task.orders) parcels.push_back(Find(i, order.lot).Supply(order));
-      pieces.push_back(Assemble(task, parcels));
+      assemble(task, parcels);
     }
     Stocks held;
     for (const auto& [lot, ids] : linkers_[i].Waiting())
@@ -83,7 +101,6 @@ std::vector<Piece> LocalJoin::Settle(WindowRange windows, bool everything) {
     held_[i] = std::move(held);
   }
   owned_.erase(owned_.begin(), owned_.lower_bound({windows.end}));
-  return pieces;
 }
 
 std::vector<Bytes> LocalJoin::Carries() const {

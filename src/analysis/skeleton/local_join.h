@@ -7,6 +7,7 @@
 
 #include "analysis/join/piece.h"
 #include "analysis/skeleton/linker.h"
+#include "analysis/skeleton/loose.h"
 #include "analysis/skeleton/supply.h"
 
 namespace stitch {
@@ -20,6 +21,10 @@ class LocalJoin {
   void AddRecords(Window window, std::span<const Bytes> host_windows);
   void AddGaps(const std::vector<join::Gap>& gaps);
   std::vector<Piece> Settle(WindowRange windows, bool everything);
+  // The same, with loose requests kept apart. Also gives the linkers' states at the first window.
+  std::multimap<Window, linking::Parted> SettleApart(WindowRange windows, bool everything,
+                                                     const linking::Apartness& apart,
+                                                     std::vector<Bytes>& states);
 
   std::vector<Bytes> Carries() const;
   bool idle() const;
@@ -31,6 +36,10 @@ class LocalJoin {
  private:
   using Stocks = std::map<linking::LotId, linking::Stock>;
 
+  using Assembling = std::function<void(const linking::Task&, std::span<const linking::Parcel>)>;
+
+  void Run(WindowRange windows, bool everything, const linking::Apartness* apart,
+           const Assembling& assemble);
   std::vector<std::vector<Bytes>> Deliver(const std::vector<linking::Outbox>& outboxes) const;
   // As one linker would get them.
   const linking::Stock& Find(size_t linker, linking::LotId lot) const;

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "analysis/graph/skeleton.h"
@@ -38,11 +39,22 @@ struct Order {
 
   LotId lot;
   std::vector<Pick> of_requests;  // Their tags are join::TagOf.
-  std::vector<Pick> open;         // Those that the summary counts as open.
+  std::vector<Pick> open;         // Those that the summary counts as open, and see loose.h.
 };
 
 // The making of one piece. It needs nothing else but the hops that it orders.
 struct Task {
+  // For keeping its loose requests apart: see loose.h.
+  struct Apart {
+    bool operator==(const Apart&) const = default;
+
+    std::vector<uint64_t> untraced;   // As in Apartness.
+    std::vector<uint32_t> strangers;  // In order, the requests whose clients nothing has shown.
+    // A window's first task has these two, and only passes them on.
+    std::string records;
+    std::optional<std::string> state;
+  };
+
   bool operator==(const Task&) const = default;
 
   Window window = 0;
@@ -59,6 +71,7 @@ struct Task {
   bool preview = false;       // Then `events` has no checksum.
   // If its requests are a sample: for each, the latencies of the others that it stands for.
   std::vector<std::vector<Nanos>> alike;
+  std::optional<Apart> apart;
 };
 
 // In the order of windows, and then of the names of roots. A window with nothing has no task.

@@ -132,12 +132,19 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, const TaskR
     for (const Held& hop : gathering.open_hops) all += hop->bytes;
     task_bytes = std::min(task_bytes, std::max(kLeastSharedBytes, all / rules.hands + 1));
   }
+  const size_t first_task = plan.size();
   TaskWriter tasks(surroundings.window, task_bytes, plan);
   plan.back().ledger = gathering.ledger;
   std::ranges::sort(gathering.open_hops, {}, &Held::name);
   for (const Held& hop : gathering.open_hops) {
     const uint32_t task = tasks.TaskWithRoom();
     tasks.OrderOf(task, *hop.lot).open.push_back({hop->id});
+    plan[task].bytes += hop->bytes;
+  }
+  std::ranges::sort(gathering.tagged, {}, [](const auto& one) { return one.first.name(); });
+  for (const auto& [hop, tag] : gathering.tagged) {
+    const uint32_t task = tasks.TaskWithRoom();
+    tasks.OrderOf(task, *hop.lot).open.push_back({hop->id, tag});
     plan[task].bytes += hop->bytes;
   }
 
@@ -176,6 +183,14 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, const TaskR
     }
   }
   tasks.SortOrders();
+  if (!gathering.apart) return;
+  for (Task& task : std::span(plan).subspan(first_task + 1))
+    task.apart = {gathering.apart->untraced};
+  plan[first_task].apart = std::move(gathering.apart);
+  for (const Member& root : roots) {
+    const Place& place = places[root.request];
+    if (gathering.strangers[root.request]) plan[place.task].apart->strangers.push_back(place.index);
+  }
 }
 
 }  // namespace stitch::linking

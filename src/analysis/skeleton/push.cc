@@ -117,6 +117,8 @@ Bytes MakePush(LotId lot, const SkeletonWriter& hops, const SkeletonWriter& trai
   return Encode(lot.window, join::Splitter({}, 1).Finish(lot.stream, 0), hops, trails);
 }
 
+Bytes MakePush(Window window, std::string_view share) { return Encode(window, share, {}, {}); }
+
 Arrival::Arrival(std::string_view push) {
   WireReader in(push);
   const bool has_networks = ReadVersion(in, 1, kVersion, "a push of skeletons") >= 2;

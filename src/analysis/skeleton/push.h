@@ -15,6 +15,8 @@ inline Bytes MakePush(LotId lot, std::string_view host_window, bool preview = fa
 }
 // One that has only these skeletons.
 Bytes MakePush(LotId lot, const SkeletonWriter& hops, const SkeletonWriter& trails);
+// One that has only this share.
+Bytes MakePush(Window window, std::string_view share);
 
 // A push that has been read. That takes no linker, so any thread may do it when the push arrives.
 struct Arrival {

@@ -6,6 +6,9 @@
 namespace stitch::linking {
 namespace {
 
+constexpr uint64_t kOfPreview = 1;
+constexpr uint64_t kApart = 2;
+
 void PutPicks(std::span<const Order::Pick> picks, WireWriter& out) {
   out.Varint(picks.size());
   WireCursor cursor = out.Open(10 * picks.size());
@@ -56,12 +59,19 @@ void EncodeTask(const Task& task, WireWriter& out) {
     EncodeLot(order.lot, out);
     EncodeOrder(order, out);
   }
-  out.Varint(task.preview);
+  out.Varint((task.preview ? kOfPreview : 0) | (task.apart ? kApart : 0));
   out.Varint(task.alike.size());
   for (const std::vector<Nanos>& latencies : task.alike) {
     out.Varint(latencies.size());
     for (const Nanos latency : latencies) out.Signed(latency);
   }
+  if (!task.apart) return;
+  PutServers(task.apart->untraced, out);
+  out.Varint(task.apart->strangers.size());
+  for (const uint32_t request : task.apart->strangers) out.Varint(request);
+  out.String(task.apart->records);
+  out.Varint(task.apart->state.has_value());
+  if (task.apart->state) out.String(*task.apart->state);
 }
 
 Task DecodeTask(WireReader& in) {
@@ -83,13 +93,20 @@ Task DecodeTask(WireReader& in) {
     order.lot = DecodeLot(in);
     DecodeOrder(in, order);
   }
-  task.preview = in.Varint() != 0;
+  const uint64_t bits = in.Varint();
+  task.preview = (bits & kOfPreview) != 0;
   task.alike.resize(in.Count());
   if (!task.alike.empty() && task.alike.size() != task.requests) throw Error("a task is malformed");
   for (std::vector<Nanos>& latencies : task.alike) {
     latencies.resize(in.Count());
     for (Nanos& latency : latencies) latency = in.Signed();
   }
+  if ((bits & kApart) == 0) return task;
+  task.apart = {GetServers(in)};
+  task.apart->strangers.resize(in.Count());
+  for (uint32_t& request : task.apart->strangers) request = in.Varint();
+  task.apart->records = in.String();
+  if (in.Varint() != 0) task.apart->state = in.String();
   return task;
 }
 
