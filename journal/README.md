@@ -141,6 +141,7 @@ Designs that have been replaced, in whole or in part:
 | How does an etcd member with an old disk come back? | [An etcd member that comes back](cluster/etcd-members.md) |
 | How long does a window wait for a new collector? | [One deadline for collectors that are not on the roster](cluster/one-deadline.md) |
 | What does a silent host hold up? | [Stored is not final](cluster/stored-is-not-final.md) |
+| How does a host that returns make its time whole? | [What is final is whole](join/what-is-final-is-whole.md) |
 | Where do events go that come after their windows are stored? | [What arrives late goes to a supplement](cluster/supplements.md) |
 | What keeps a final answer from changing? | [What a final answer shows is sealed with it](cluster/sealed-absences.md) |
 | What keeps one bad input from stopping every stitcher? | [Containing the next crash](cluster/containment.md) |

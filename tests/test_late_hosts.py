@@ -57,11 +57,17 @@ def test_results_and_a_supplement_have_each_hop_once(tmp_path, index, retired):
         cluster.run("replay", "--speed=max", late)
         audit = cluster.settle()
         assert audit["balanced"] and audit["acknowledged"] == events
-        assert audit["unmatched"]["late"] > 0
         assert cluster.json("why")["final"]
-        assert stored.items() <= digests(cluster).items()
         whole = shapes(map(json.loads, offline))
-        assert shapes(cluster.lines("requests")) != whole
+        if retired:
+            assert audit["unmatched"]["late"] > 0
+            assert stored.items() <= digests(cluster).items()
+            assert shapes(cluster.lines("requests")) != whole
+        else:
+            for question in ["windows"], ["requests", "--origin=all"], ["services"]:
+                plain = output(STITCH, *question, "--json", f"--input={folder}").splitlines()
+                assert cluster.lines(*question) == list(map(json.loads, plain))
+            assert audit["unmatched"]["late"] == 0
         assert shapes(cluster.lines("requests", "--late")) == whole
         request = max(cluster.lines("requests", "--late"), key=lambda each: len(each["hops"]))
         assert shapes([cluster.json("show", request["id"])]) == shapes([request])

@@ -272,6 +272,11 @@ def split(history, **changes):
     last(history, "requests")[0].update({"external": 0} | changes)
 
 
+def stay_without_a_frozen_host(history):
+    note(history, "frozen", who="sender-ledger-1", since=0)
+    last(history, "windows")[0]["sealed_without"] = ["ledger-1"]
+
+
 def list_stored(history):
     row = last(history, "requests")[0]
     note(history, "stored", answer=[row | {"hash": "0"}], ranges=[])
@@ -382,6 +387,7 @@ DOCTORS = [
     ("stored_never_changes", lambda h: freeze(h, 100, digest="0")),
     ("stored_never_changes", lambda h: last(h, "windows")[0].update(stored=False)),
     ("stored_never_changes", list_stored),
+    ("returned_hosts_are_joined", stay_without_a_frozen_host),
     ("split_requests_are_marked", lambda h: split(h, id=last(h, "requests")[0]["id"] + "0")),
     ("split_requests_are_marked", lambda h: split(h, shape="0", marked=False)),
     ("split_requests_are_marked", lambda h: split(h, external=1)),

@@ -100,13 +100,19 @@ void Checker::Look(Results& results) {
   WindowRange final{after.expired ? after.windows.begin : 0, 0};
   for (const WindowInfo& info : windows) final.end = info.final ? info.window + 1 : final.end;
   CheckNothingIsFinalEarly(final.end);
-  for (const WindowInfo& info : windows) final.end = info.stored() ? info.window + 1 : final.end;
-  CheckFinalWindowsNeverChange(windows, final);
+  WindowRange stored = final;
+  for (const WindowInfo& info : windows) stored.end = info.stored() ? info.window + 1 : stored.end;
+  CheckFinalWindowsNeverChange(windows, stored, final.end);
   CheckNoRequestIsInvented(results, windows);
   if (windows.empty()) return;
   const WindowInfo& sample = windows[rig_.world.Random() % windows.size()];
-  if (sample.window < before.stored_before() && sample.stored() && !retention)
+  if (sample.window >= before.stored_before() || !sample.stored() || retention) return;
+  try {
     CheckGraphs(results, sample);
+  } catch (const Violation&) {
+    // Its head and its graphs may be from either side of a rejoin.
+    if (sample.final || results.KnownExtent()->rejoin_steps == before.rejoin_steps) throw;
+  }
 }
 
 void Checker::CheckNothingIsFinalEarly(Window final_before) const {
@@ -151,25 +157,34 @@ void Checker::CheckNobodyIsPassedEarly() {
   }
 }
 
+// Nor does a stored one, unless a host has come back for it.
 void Checker::CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& windows,
-                                           WindowRange final) {
+                                           WindowRange stored, Window final_before) {
+  const auto may_change = [&](Window window, Window final) {
+    return window >= final && rig_.chronicle.WasDueForRejoin(window);
+  };
+  std::erase_if(digests_, [&](auto& one) { return may_change(one.first, seen_final_before_); });
   const Window cut = FirstCut();
   std::map<Window, uint64_t> digests;
   for (const WindowInfo& info : windows) {
-    if (!info.stored() || info.window < final.begin) continue;
+    if (!info.stored() || info.window < stored.begin || may_change(info.window, final_before))
+      continue;
     digests[info.window] = info.head.digest;
     const auto [seen, added] = digests_.try_emplace(info.window, info.head.digest);
     Require(seen->second == info.head.digest, "final window {} changed", info.window);
-    Require(!added || info.window >= seen_before_, "window {} was final and empty", info.window);
+    Require(!added || info.window >= seen_before_ || may_change(info.window, seen_final_before_),
+            "window {} was final and empty", info.window);
     Require(
         info.window >= cut || DigestIn(rig_.workload.reference, info.window) == info.head.digest,
         "final window {} differs from a clean run's", info.window);
   }
   for (const auto& [window, digest] : digests_) {
-    Require(window < final.begin || window >= final.end || digests.contains(window),
+    Require(window < stored.begin || window >= stored.end || digests.contains(window) ||
+                may_change(window, final_before),
             "final window {} vanished", window);
   }
-  seen_before_ = std::max(seen_before_, final.end);
+  seen_before_ = std::max(seen_before_, stored.end);
+  seen_final_before_ = std::max(seen_final_before_, final_before);
 }
 
 Window Checker::FirstCut() const {
@@ -183,7 +198,10 @@ Nanos Checker::Passed(size_t (*batches)(const Rig::Host&)) const {
     const BatchHeader& unsent = host.batches[batches(host)].header;
     sent = std::min(sent, unsent.begin + unsent.clock_offset);
   }
-  const Nanos passed = StartOf(CompleteBefore(sent, 0) - 1 - kSkewWindows);
+  const Window stored = CompleteBefore(sent, 0) - 1 - kSkewWindows;
+  // A rejoin reads the window after the one that it makes final, and that must be stored too.
+  const Nanos passed =
+      StartOf(stored - (rig_.chronicle.WasDueForRejoin(stored - 1) ? kSkewWindows : 0));
   return passed > rig_.workload.start + kSecond ? passed : 0;
 }
 
@@ -230,7 +248,7 @@ void Checker::CheckNoRequestIsInvented(Results& results,
 void Checker::CheckFinalWindowsFollowFromTheRoster() const {
   const std::map<Window, PieceHead> reference = rig_.chronicle.Reference(rig_.workload);
   for (const auto& [window, digest] : digests_) {
-    Require(DigestIn(reference, window) == digest,
+    Require(DigestIn(reference, window) == digest || rig_.chronicle.FollowsExpiredInput(window),
             "final window {} differs from a clean run's of the same tenures", window);
   }
 }
@@ -329,8 +347,8 @@ void Checker::CheckSupplementsHoldWhatIsLate(Results& results, const Audit& audi
     });
   }
   const Tally& counted = audit.settled.unmatched[static_cast<size_t>(Unmatched::kLate)];
-  Require(late == counted, "supplements hold or held {} events, and {} are late", late.count,
-          counted.count);
+  Require(late == counted || rig_.chronicle.CutARejoinShort(),
+          "supplements hold or held {} events, and {} are late", late.count, counted.count);
   if (!rig_.chronicle.NoneBrokeOff(rig_.workload)) return;
   for (const WindowInfo& info : results.Windows(kept)) {
     for (const Bytes& graphs : results.Graphs(info.window, false)) AddHopsOf(graphs, held);

@@ -52,7 +52,8 @@ class Checker {
   void CheckNothingIsFinalEarly(Window final_before) const;
   void CheckOnlySilentHostsArePassed(Window stored_before) const;
   void CheckNobodyIsPassedEarly();
-  void CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& windows, WindowRange final);
+  void CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& windows, WindowRange stored,
+                                    Window final_before);
   void CheckNoRequestIsInvented(Results& results, const std::vector<WindowInfo>& windows) const;
   void CheckFinalWindowsFollowFromTheRoster() const;
   void CheckEventsAreCountedOnce(const Audit& audit) const;
@@ -66,9 +67,10 @@ class Checker {
   void CheckNoStitcherGaveUp() const;
 
   Rig& rig_;
-  std::map<Window, uint64_t> digests_;  // Of final windows, as first seen.
+  std::map<Window, uint64_t> digests_;  // Of stored windows, as first seen.
   std::map<const Rig::Host*, Silence> silences_;
   Window seen_before_ = 0;
+  Window seen_final_before_ = 0;
   std::optional<Nanos> progress_bound_;
   std::pair<Nanos, Nanos> moved_;  // The seal's furthest place, and when it came there.
   // By that time, all before this must be final: what hosts have offered, and what was taken.

@@ -12,7 +12,9 @@
 #include "cluster/control/life.h"
 #include "cluster/control/seal_pages.h"
 #include "cluster/results/driver/roster_gaps.h"
+#include "cluster/results/late/rejoins.h"
 #include "cluster/results/store/catalog.h"
+#include "cluster/results/store/overlays.h"
 
 namespace stitch::trials {
 namespace {
@@ -54,6 +56,9 @@ bool Writes(const StateLog::Writes& writes, std::string_view key) {
 }  // namespace
 
 void Chronicle::Note(const MetaStore::Transaction& applied, const MetaTable& store) {
+  for (const auto& [key, value] : applied.writes) {
+    if (key.starts_with(kSealPagePrefix) && value) seal_pages_.push_back({key, *value});
+  }
   const uint64_t version = std::strtoull(ValueOf(kStampKey, store).c_str(), nullptr, 10);
   if (version == 0 || (!Writes(applied.writes, kStampKey) && !Writes(applied.writes, kSealKey)))
     return;
@@ -101,6 +106,9 @@ void Chronicle::GoTo(size_t step) {
     gaps_.clear();
     given_up_.clear();
     drained_at_.clear();
+    joinable_.clear();
+    listed_before_.clear();
+    rejoined_.clear();
   }
   for (const size_t at : std::views::reverse(way)) Take(steps_[at]);
   latest_ = step;
@@ -131,12 +139,48 @@ void Chronicle::Take(const Step& step) {
         }
       }
     }
-    pb::Seal seal;
-    if (key.ends_with("/seal") && seal.ParseFromString(*value) &&
-        results::ParseCatalog(seal.payload()).drained()) {
-      drained_at_.insert(seal.sealed_before());
+    if (pb::Seal seal; key == kSealKey && seal.ParseFromString(*value))
+      NoteSeal(JoinSeal(seal, seal_pages_));
+  }
+}
+
+void Chronicle::NoteSeal(const pb::Seal& seal) {
+  const results::wire::Catalog catalog = results::ParseCatalog(seal.payload());
+  if (catalog.drained()) drained_at_.insert(seal.sealed_before());
+  due_ += results::DueForRejoin(catalog);
+  rejoined_ += results::RejoinedWindowsOf(catalog);
+  const Window floor = catalog.floors().graphs();
+  const Window next = catalog.rejoin_due().empty() ? kEndOfTime : catalog.rejoin_due(0).begin();
+  // A rejoin needs the state under the window before the next, which had looked ahead to the next.
+  // This workload's requests last less than four windows.
+  if (next <= floor) {
+    cut_a_rejoin_short_ |= intersects(rejoined_, results::AsInterval({next - 1, floor}));
+    after_expiry_ += results::AsInterval({next - 1, floor + 4});
+  }
+  const auto hosts = results::HostListsOf(catalog);
+  for (const results::wire::Supplement& one : hosts->supplements()) {
+    // What had expired when it was listed stays out, whatever other hosts' rejoins have covered.
+    Window& listed_before = listed_before_[one.tenure()];
+    const WindowRange added{std::max({one.joinable().begin(), listed_before, floor}),
+                            one.joinable().end()};
+    joinable_[one.tenure()] += results::AsInterval(added);
+    listed_before = std::max(listed_before, added.end);
+  }
+}
+
+pb::Tenure Chronicle::WithGapsLeft(TenureId id) const {
+  pb::Tenure tenure = tenures_.at(id);
+  tenure.clear_gaps();
+  for (const auto& [revision, gap] : gaps_.at(id)) {
+    results::WindowSet left(results::AsInterval({gap.begin(), gap.end()}));
+    if (joinable_.contains(id)) left -= joinable_.at(id) & rejoined_;
+    for (const results::Interval run : left) {
+      pb::Gap& part = *tenure.add_gaps() = gap;
+      part.set_begin(run.lower());
+      part.set_end(run.upper());
     }
   }
+  return tenure;
 }
 
 const pb::Tenure* Chronicle::LatestOf(StreamId stream) const {
@@ -206,8 +250,7 @@ std::multimap<Window, Bytes> Chronicle::Records(const Workload& workload, bool o
       slicer.Push(host->at(at).bytes.view(), sliced);
     }
     if (!tenure.end().last()) slicer.Truncate(sliced);
-    pb::Tenure with_gaps;
-    for (const auto& [revision, gap] : gaps_.at(id)) *with_gaps.add_gaps() = gap;
+    const pb::Tenure with_gaps = WithGapsLeft(id);
     for (SlicedWindow& one : sliced) {
       if ((GapAt(with_gaps, one.window) != nullptr) == of_gaps)
         records.emplace(one.window, std::move(one.records));
@@ -230,11 +273,7 @@ std::map<Window, PieceHead> Chronicle::Reference(const Workload& workload) const
   LocalJoin join(1, kSkewWindows);
   Window from = records.empty() ? 0 : records.begin()->first;
   pb::ControlState ever;
-  for (const auto& [id, tenure] : tenures_) {
-    auto& gaps = *(*ever.add_roster() = tenure).mutable_gaps();
-    gaps.Clear();
-    for (const auto& [revision, gap] : gaps_.at(id)) *gaps.Add() = gap;
-  }
+  for (const auto& [id, tenure] : tenures_) *ever.add_roster() = WithGapsLeft(id);
   for (const Window end : drained_at_) {
     if (end <= from) continue;
     join.AddGaps(results::RosterGaps(ever).In({from, end}));

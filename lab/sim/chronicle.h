@@ -9,6 +9,7 @@
 
 #include "base/runtime/meta_table.h"
 #include "cluster/control/state_log.h"
+#include "cluster/results/store/window_set.h"
 #include "lab/sim/workload.h"
 
 namespace stitch::trials {
@@ -31,7 +32,14 @@ class Chronicle {
   bool GaveUpAStranger(const Workload& workload) const;
   // How often the join has stopped waiting for the stream.
   size_t TimesPassed(StreamId stream) const;
-  // What the tenures' slicers give for their gaps, or for the other windows.
+  // Whether a host has come back for it, so that it may change until it is final.
+  bool WasDueForRejoin(Window window) const { return contains(due_, window); }
+  // Whether graphs expired in the middle of a rejoin, which then lost the hops that waited in it.
+  bool CutARejoinShort() const { return cut_a_rejoin_short_; }
+  // Whether expiry overtook a rejoin there, or just beside it.
+  bool FollowsExpiredInput(Window window) const { return contains(after_expiry_, window); }
+  // What the tenures' slicers give for the gaps that no rejoin has filled, or for the other
+  // windows.
   std::multimap<Window, Bytes> Records(const Workload& workload, bool of_gaps) const;
   // As Workload::reference, with one slicer for each tenure. All must have ended or be passed.
   std::map<Window, PieceHead> Reference(const Workload& workload) const;
@@ -50,6 +58,9 @@ class Chronicle {
   size_t ParentOf(const Step& next, const MetaTable& store) const;
   void GoTo(size_t step);
   void Take(const Step& step);
+  void NoteSeal(const pb::Seal& seal);
+  // The parts of its gaps that no rejoin has filled.
+  pb::Tenure WithGapsLeft(TenureId id) const;
 
   std::vector<Step> steps_{1};  // The first stands for an empty store.
   size_t latest_ = 0;           // All below is of the way there.
@@ -58,6 +69,13 @@ class Chronicle {
   std::map<TenureId, std::map<uint64_t, pb::Gap>> gaps_;  // By the revisions that opened them.
   std::set<uint64_t> given_up_;                           // Those revisions.
   std::set<Window> drained_at_;  // Seals at which no stream was open, so nothing was left waiting.
+  std::vector<MetaStore::Entry> seal_pages_;
+  std::map<TenureId, results::WindowSet> joinable_;
+  results::WindowSet due_;
+  results::WindowSet rejoined_;
+  results::WindowSet after_expiry_;
+  std::map<TenureId, Window> listed_before_;  // The end of its latest joinable supplement.
+  bool cut_a_rejoin_short_ = false;
 };
 
 }  // namespace stitch::trials

@@ -58,6 +58,14 @@ WindowRange Silence(Rig& rig, Checker& checker, Rig::Host& host) {
   return {cut + 4, cut + 12};
 }
 
+// The same, but they are final too.
+WindowRange Retired(Rig& rig, Checker& checker, Rig::Host& host) {
+  const WindowRange without = Silence(rig, checker, host);
+  rig.Retire(host);
+  checker.Watch(4 * kSecond);
+  return without;
+}
+
 TEST(Supplements, WindowsAreStoredWithoutASilentHostAndBecomeFinalWhenItHasPassedThem) {
   Play(Waiting(), [](Rig& rig, Checker& checker) {
     Rig::Host& host = HostNamed(rig, "ledger");
@@ -76,12 +84,27 @@ TEST(Supplements, WindowsAreStoredWithoutASilentHostAndBecomeFinalWhenItHasPasse
     host.lag = 0;
     checker.Conclude();
     const Answer after = Ask(rig, windows);
-    for (auto earlier = before.lines.begin(); Json window : after.lines) {
+    ASSERT_EQ(after.lines.size(), 8);
+    for (Window at = without.begin; const Json& window : after.lines) {
       EXPECT_EQ(window["final"], true);
       EXPECT_THAT(window["waiting_for"], IsEmpty());
-      window.update({{"final", false}, {"waiting_for", {host.name()}}});
-      EXPECT_EQ(window, *earlier++);
+      EXPECT_THAT(window["sealed_without"], IsEmpty());
+      EXPECT_EQ(window["digest"], fmt::format("{:016x}", rig.workload.reference.at(at++).digest));
     }
+    EXPECT_EQ(after.note, "");
+    EXPECT_EQ(LateEvents(rig), 0);
+  });
+}
+
+TEST(Supplements, ThatComeAfterARetirementChangeNoWindow) {
+  Play(Waiting(), [](Rig& rig, Checker& checker) {
+    Rig::Host& host = HostNamed(rig, "ledger");
+    const Question windows{"windows", {{"range", RangeText(Retired(rig, checker, host))}}};
+    const Answer before = Ask(rig, windows);
+    host.lag = 0;
+    checker.Conclude();
+    const Answer after = Ask(rig, windows);
+    EXPECT_EQ(after.lines, before.lines);
     EXPECT_THAT(after.note, HasSubstr("Give --late to include what host " + host.name()));
     EXPECT_GT(LateEvents(rig), 0);
   });
@@ -91,7 +114,7 @@ TEST(Supplements, LateListsEachSplitRequestOnceAndWhole) {
   for (const char* tier : {"gateway", "order", "ledger"}) {
     Play(Waiting(), [tier](Rig& rig, Checker& checker) {
       Rig::Host& host = HostNamed(rig, tier);
-      const WindowRange without = Silence(rig, checker, host);
+      const WindowRange without = Retired(rig, checker, host);
       host.lag = 0;
       checker.Conclude();
       Question requests{"requests", {{"range", RangeText(without)}, {"origin", "all"}}};
@@ -117,7 +140,7 @@ TEST(Supplements, LateListsEachSplitRequestOnceAndWhole) {
 TEST(Supplements, ShowFollowsACallIntoOne) {
   Play(Waiting(), [](Rig& rig, Checker& checker) {
     Rig::Host& host = HostNamed(rig, "ledger");
-    const WindowRange without = Silence(rig, checker, host);
+    const WindowRange without = Retired(rig, checker, host);
     const std::vector<Json> listed = Ask(rig, {"requests", {{"range", RangeText(without)}}}).lines;
     const auto cut = std::ranges::find_if(listed, [](auto& one) { return !one["doubts"].empty(); });
     ASSERT_NE(cut, listed.end());
@@ -136,7 +159,7 @@ TEST(Supplements, ShowFollowsACallIntoOne) {
 TEST(Supplements, OutliveAnyDisksThatAreLostOneAfterAnother) {
   Play(Waiting(), [](Rig& rig, Checker& checker) {
     Rig::Host& host = HostNamed(rig, "order");
-    Silence(rig, checker, host);
+    Retired(rig, checker, host);
     host.lag = 0;
     checker.Conclude();
     for (size_t i = 0; i < rig.servers.size(); ++i) {

@@ -28,6 +28,7 @@ from lab.witness.stored import (
     only_silence_passes,
     previews_count_exactly,
     previews_name_what_they_lack,
+    returned_hosts_are_joined,
     split_requests_are_marked,
     split_windows,
     stored_never_changes,
@@ -440,7 +441,8 @@ def equals_a_clean_run(history: list[Entry]) -> Found:
         if split:
             continue
         for entry in last_of(history, "audit"):
-            if entry["answer"] != clean["audit"]:
+            unjoined = [part for part in entry["answer"]["supplements"] if part["arrived"]]
+            if entry["answer"] | {"supplements": unjoined} != clean["audit"]:
                 yield f"{at(entry)} is {entry['answer']}, and --input's {clean['audit']}"
         for entry in last_of(history, "why") if not history[0]["expires"] else ():
             if (gist := _gist(entry["answer"])) != _gist(clean["why"]):
@@ -486,6 +488,7 @@ CHECKS: list[Check] = [
     counters_follow_stored,
     exports_follow_stored,
     supplements_make_whole,
+    returned_hosts_are_joined,
     split_requests_are_marked,
     dead_hosts_are_timed_apart,
     doubles_are_refused,

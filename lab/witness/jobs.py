@@ -135,30 +135,20 @@ def proven_producers_are_right(history: list[Entry]) -> Found:
                 yield f"{at(entry)} has {job['id']} of {orders[job['id']]}, proven to be of {made}"
 
 
-def _unlinked(history: list[Entry], in_supplements: bool) -> Found:
+def stored_jobs_are_linked(history: list[Entry]) -> Found:
+    """At the end and both ways, unless the final windows lack either host."""
     logs, lacking = Logs(history), _lacking(history)
     lists = {
         e["time"]: {r["id"]: r["jobs"] for r in e["answer"]} for e in last_of(history, "linked")
     }
     for entry, job, run, put in _jobs(history, logs):
         late = any(line["host"] in logs.about(line, lacking) for line in (run, put))
-        due = entry["last"] and late == in_supplements and (_with_late(entry) or not late)
-        if not due or logs.may_lack(put):
+        if not entry["last"] or late or logs.may_lack(put):
             continue
         if not job["producer"]:
             yield f"{at(entry)} has {job['id']} with no producer: {job['producer_missing']}"
         elif job["id"] not in lists[entry["time"]].get(job["producer"], ()):
             yield f"{at(entry)} has {job['id']}, which its producer does not list"
-
-
-def stored_jobs_are_linked(history: list[Entry]) -> Found:
-    """At the end and both ways, if neither host was absent."""
-    return _unlinked(history, False)
-
-
-def links_reach_supplements(history: list[Entry]) -> Found:
-    """With `late`, the others are linked too."""
-    return _unlinked(history, True)
 
 
 def waits_are_exact(history: list[Entry]) -> Found:
@@ -220,8 +210,11 @@ def jobs_stay_out_of_users_figures(history: list[Entry]) -> Found:
         latencies: dict[int, list[int]] = {}
         for row in users["answer"]:
             latencies.setdefault(window_of(row), []).append(row["latency"])
+        rejoined = stored.rejoined_windows(history)
         for entry in of_kind(history, "windows"):
-            for row in (row for row in entry["answer"] if row["stored"]):
+            for row in entry["answer"]:
+                if not row["final"] and (not row["stored"] or row["start_ns"] in rejoined):
+                    continue
                 own = latencies.get(row["start_ns"], [])
                 if row["requests"] != len(own) or (row["p99_ns"] or 0) > max(own, default=0):
                     yield f"{at(entry)} has {row}, where users' requests took {own}"
@@ -305,7 +298,6 @@ OF_JOBS: list[checks.Check] = [
     jobs_count_once,
     proven_producers_are_right,
     stored_jobs_are_linked,
-    links_reach_supplements,
     waits_are_exact,
     waits_are_close,
     links_change_nothing,

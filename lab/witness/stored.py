@@ -1,13 +1,14 @@
 """Checks on windows that are stored before they are final, and on their supplements."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from lab.witness.history import SECOND, WINDOW, Entry, at, last_of, of_kind, real_hosts, window_of
 
 LAST_BATCH = 3 * SECOND  # By so much a host's silence may have begun before it was frozen.
 CLOCK_SLACK = SECOND // 50
+REJOINED_AFTER = 62 * SECOND  # So long after a host's return, a request may have begun without it.
 _MAY_CHANGE = {"final": None, "waiting_for": None}
 
 
@@ -23,10 +24,31 @@ def split_windows(history: list[Entry]) -> set[int]:
     }
 
 
+def rejoined_windows(history: list[Entry]) -> set[int]:
+    """Those that may change until they are final: a host that they lacked has come back."""
+    return {
+        start
+        for entry in last_of(history, "audit")[:1]
+        for part in entry["answer"]["supplements"]
+        if part["joined"]
+        for start in range(part["from_ns"] - WINDOW, part["to_ns"] + REJOINED_AFTER, WINDOW)
+    }
+
+
+def returned_hosts_are_joined(history: list[Entry]) -> Iterator[str]:
+    """Final windows lack a frozen host only if it was retired. Others must equal a clean run."""
+    ended = {entry["host"] for entry in of_kind(history, "ended")}
+    frozen = {entry["who"].removeprefix("sender-") for entry in of_kind(history, "frozen")}
+    for entry in last_of(history, "windows")[:1] if not history[0]["expires"] else ():
+        for row in entry["answer"]:
+            if hosts := set(row["sealed_without"]) & frozen - ended:
+                yield f"{row['start_ns']} is final without {sorted(hosts)}, which came back"
+
+
 def only_silence_passes(history: list[Entry]) -> Iterator[str]:
     """No window goes without a host, but for the time in which that one was frozen or ended."""
     ended = {entry["host"] for entry in of_kind(history, "ended")}
-    for entry in last_of(history, "windows")[:1] if not history[0]["expires"] else ():
+    for entry in of_kind(history, "windows") if not history[0]["expires"] else ():
         for row in entry["answer"]:
             sent = row["start_ns"] + of_kind(history, "pace")[0]["delay"]
             for host in set(row["sealed_without"]) - ended:
@@ -47,8 +69,9 @@ def only_silence_passes(history: list[Entry]) -> Iterator[str]:
 
 
 def stored_never_changes(history: list[Entry]) -> Iterator[str]:
-    """Over time and between stitchers, until the window is final and afterwards."""
+    """Over time and between stitchers, unless it is not final and a host has come back for it."""
     first: dict[Any, tuple[Entry, Any]] = {}
+    rejoined = rejoined_windows(history)
 
     def same(key: Any, entry: Entry, value: Any) -> Iterator[str]:
         earlier, expected = first.setdefault(key, (entry, value))
@@ -57,16 +80,17 @@ def stored_never_changes(history: list[Entry]) -> Iterator[str]:
 
     for entry in of_kind(history, "windows"):
         for row in entry["answer"]:
-            if row["stored"]:
-                yield from same(("window", row["start_ns"]), entry, row | _MAY_CHANGE)
-            elif row["final"]:
+            if row["final"] and not row["stored"]:
                 yield f"{at(entry)} has {row}, which is final and not stored"
+            elif row["final"] or (row["stored"] and row["start_ns"] not in rejoined):
+                yield from same(("window", row["start_ns"]), entry, row | _MAY_CHANGE)
     for entry in of_kind(history, "stored") + last_of(history, "requests"):
         lists: dict[int, list[str]] = {begin: [] for begin, _ in entry["ranges"]}
         for row in entry["answer"]:
             lists.setdefault(window_of(row), []).append(row["hash"])
         for start, hashes in lists.items() if not history[0]["expires"] else ():
-            yield from same(("requests", start), entry, hashes)
+            if entry["kind"] == "requests" or start not in rejoined:
+                yield from same(("requests", start), entry, hashes)
 
 
 def stored_waits_for_hosts(history: list[Entry]) -> Iterator[str]:
@@ -116,7 +140,11 @@ def previews_count_exactly(history: list[Entry]) -> Iterator[str]:
 
 
 def counters_follow_stored(history: list[Entry]) -> Iterator[str]:
-    """A stitcher counts the stored requests since its start: those of a run of whole windows."""
+    """A stitcher counts the stored requests since its start: those of a run of whole windows.
+
+    It may lack what a rejoin has yet to add, but not at the end.
+    """
+    first_rejoined = min(rejoined_windows(history), default=2**63)
     for windows in last_of(history, "windows")[:1] if not history[0]["expires"] else ():
         before = {0: 0}  # How many requests precede each window's end.
         total = 0
@@ -125,23 +153,38 @@ def counters_follow_stored(history: list[Entry]) -> Iterator[str]:
         for entry in of_kind(history, "counted"):
             stored = {count for end, count in before.items() if end <= entry["stored_before_ns"]}
             ends = {total} if entry["last"] else stored
-            if not any(end - entry["answer"] in stored for end in ends):
+            may_lack = not entry["last"] and first_rejoined < entry["stored_before_ns"]
+            exact = any(end - entry["answer"] in stored for end in ends)
+            if not exact and not (may_lack and entry["answer"] <= max(stored)):
                 yield f"{at(entry)} is {entry['answer']}, with {max(stored)} of {total} stored"
 
 
 def exports_follow_stored(history: list[Entry]) -> Iterator[str]:
-    """Every stored request is exported and no other, also while a host stays silent."""
-    exports = of_kind(history, "export")
-    sent = {name for entry in exports for name in entry["ids"]}
+    """Every stored request is exported and no other, also while a host stays silent.
+
+    What a rejoin has changed since is left to `exports_follow_rejoins`.
+    """
+    rejoined = rejoined_windows(history)
+    yield from _exports_differ(history, lambda start: start not in rejoined)
+    for entry in of_kind(history, "passed"):
+        if not entry["exported"]:
+            yield f"nothing after {entry['since']} was exported while {entry['who']} was silent"
+
+
+def exports_follow_rejoins(history: list[Entry]) -> Iterator[str]:
+    """The same for the windows that a host has come back for."""
+    return _exports_differ(history, rejoined_windows(history).__contains__)
+
+
+def _exports_differ(history: list[Entry], wanted: Callable[[int], bool]) -> Iterator[str]:
+    exported = (name for entry in of_kind(history, "export") for name in entry["ids"])
+    sent = {name for name in exported if wanted(window_of({"id": name}))}
     for entry in last_of(history, "every")[:1] if history[0]["exports"] else ():
-        stored = {row["id"] for row in entry["answer"]}
+        stored = {row["id"] for row in entry["answer"] if wanted(window_of(row))}
         if stored - sent:
             yield f"{len(stored - sent)} were never exported, such as {min(stored - sent)}"
         if sent - stored:
             yield f"{len(sent - stored)} are exported and not stored, such as {min(sent - stored)}"
-    for entry in of_kind(history, "passed"):
-        if not entry["exported"]:
-            yield f"nothing after {entry['since']} was exported while {entry['who']} was silent"
 
 
 def split_requests_are_marked(history: list[Entry]) -> Iterator[str]:

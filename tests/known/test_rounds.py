@@ -10,7 +10,7 @@ import pytest
 from lab.rig.programs import ROOT
 from lab.witness.checks import memory_is_bounded, violations
 from lab.witness.history import read
-from lab.witness.jobs import links_reach_supplements
+from lab.witness.stored import exports_follow_rejoins
 from tests.known.mark import expect, known_bug
 
 pytestmark = pytest.mark.slow
@@ -59,7 +59,7 @@ def test_a_cluster_that_may_not_count_its_faults_stays_within_its_memory(tmp_pat
     expect(not found, found)
 
 
-@known_bug("supplements have no index from messages to requests")
-def test_jobs_in_supplements_are_linked(tmp_path):
-    found = list(links_reach_supplements(play("jobs", tmp_path)))
+@known_bug("a request is exported once, when its window is first stored")
+def test_exports_get_what_a_returned_host_adds(tmp_path):
+    found = list(exports_follow_rejoins(play("absences", tmp_path)))
     expect(not found, found[:4])

@@ -28,8 +28,7 @@ def history(pickled):
 
 
 def test_a_cluster_under_faults_keeps_its_promises_on_jobs(history):
-    # These two fail on open bugs. tests/known/test_rounds.py has the first, which always shows.
-    known = jobs.links_reach_supplements, jobs.waits_are_exact
+    known = (jobs.waits_are_exact,)  # It fails on an open bug.
     assert violations(history, [one for one in jobs.checks_of(history) if one not in known]) == {}
 
 
@@ -85,7 +84,6 @@ DOCTORS = [
     (jobs.waits_are_exact, lambda h: job(h).update(queued_ns=SECOND)),
     (jobs.waits_are_close, lambda h: job(h).update(queued_ns=SECOND)),
     (jobs.stored_jobs_are_linked, lambda h: producer(h).update(jobs=[])),
-    (jobs.links_reach_supplements, lambda h: [r.update(producer=None) for r in listed(h, "true")]),
     (jobs.links_change_nothing, lambda h: job(h).update(hash="0")),
     (jobs.links_change_nothing, lambda h: job(h).update(producer_evidence="inferred")),
     (jobs.links_change_nothing, lambda h: job(h).update(producer=None)),

@@ -11,6 +11,7 @@
 #include "cluster/control/view.h"
 #include "cluster/results/assembly/room.h"
 #include "cluster/results/driver/album.h"
+#include "cluster/results/late/rejoins.h"
 #include "cluster/results/store/block_store.h"
 #include "cluster/results/store/catalog.h"
 #include "cluster/results/store/copy_count.h"
@@ -53,7 +54,8 @@ struct Context {
   uint64_t conditions = 0;      // It changes with any node's Holder::Condition.
   std::set<std::string> unfit;  // The addresses of nodes whose disks fail, hang or have no space.
   Nanos linking_until = 0;      // It counts as a linker's node up to this steady time.
-  std::optional<Replacement> replacement;  // For the sealer, like the next.
+  std::optional<Replacement> replacement;  // For the sealer, like the next two.
+  std::optional<Rejoined> rejoined;
   std::map<TenureId, wire::SupplementOffer> offers;
   std::map<std::string, wire::Means> nodes;  // By address, for the coordinator.
   // At this frontier and epoch, no member has had all of the residue since this steady time.

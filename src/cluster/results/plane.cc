@@ -10,6 +10,7 @@
 #include "cluster/results/driver/publisher.h"
 #include "cluster/results/driver/sealer.h"
 #include "cluster/results/late/finality.h"
+#include "cluster/results/late/rejoin_lane.h"
 #include "cluster/results/late/supplementer.h"
 #include "cluster/results/link/link_service.h"
 #include "cluster/results/member_network.h"
@@ -122,6 +123,7 @@ class ResultsPlane::Plane {
     if (!coordinator || coordinator->id() != context_.view.self()) {
       ReportProgress();
       sealer_.Stop();
+      rejoin_lane_.Stop();
       preview_.Stop();
       context_.album.Stop();
       return;
@@ -129,6 +131,7 @@ class ResultsPlane::Plane {
     context_.album.Poke();
     const Front front = Front::Of(context_.view);
     preview_.Observe(front);
+    rejoin_lane_.Poke(front);
     sealer_.Poke(front, preview_.RankOfExact(front, sealer_.lane().Head().read_before));
     if (!Handover::Due(context_))
       preview_.Poke(front, sealer_.lane().reach(), sealer_.lane().linkers());
@@ -176,6 +179,7 @@ class ResultsPlane::Plane {
   Assembler assembler_{context_};
   LinkService linkers_{context_};
   Sealer sealer_{context_, poke_};
+  RejoinLane rejoin_lane_{context_, poke_};
   Preview preview_{context_, poke_};
   Publisher publisher_{context_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
   Supplementer supplementer_{context_, poke_};

@@ -191,6 +191,7 @@ Page AnswerAudit(Results& results, const Question& question, Nanos now,
           .Optional("from_ns", StartOf(late.of.windows.begin))
           .Optional("to_ns", StartOf(late.of.windows.end));
       write_counts(late);
+      json.Field("joined", late.joined);
     });
     json.Object("in_supplements", [&] { write_counts(audit.in_supplements); });
     // Whatever is set aside is due for a supplement. The status of a large cluster is not cheap.

@@ -24,7 +24,7 @@ inline constexpr Window kSpanFactor = 8;
 inline constexpr Window kLongestThinSum = 64;
 
 struct WindowInfo {
-  // Its requests will not change.
+  // Its requests change only if a host that it awaits returns.
   bool stored() const { return final || awaits_supplement; }
 
   Window window = 0;
@@ -65,8 +65,8 @@ struct HostFrom {
 };
 
 struct Extent {
-  // Earlier windows never change. Exports, counters and caches follow this mark, since a dead host
-  // can hold `final_before` back for good.
+  // Earlier windows change only if a host that they await returns. Exports and counters follow this
+  // mark, since a dead host can hold `final_before` back for good.
   Window stored_before() const { return std::max(final_before, awaiting_before); }
 
   WindowRange windows;      // From the oldest that is kept to the newest with a result.
@@ -84,6 +84,7 @@ struct Extent {
   // The windows from `final_before` up to this one are stored, and wait for those hosts.
   Window awaiting_before = 0;
   std::vector<HostFrom> awaited;
+  uint64_t rejoin_steps = 0;         // It changes when some of those windows do.
   std::vector<HostFrom> stopped;     // Their collectors were stopped in the last day, and stay so.
   std::vector<WindowRange> sampled;  // A preview assembled only some of their requests.
   std::vector<Supplement> supplements;  // They expire with the graphs.
@@ -113,6 +114,7 @@ struct Audit {
     Supplement of;
     uint64_t arrived = 0;
     uint64_t lost = 0;
+    uint64_t joined = 0;  // These go to their windows after all, and are not among the others.
   };
   std::vector<Late> supplements;
   Late in_supplements;  // Also in those that have expired.

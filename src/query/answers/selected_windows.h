@@ -1,5 +1,5 @@
-// A final window never changes, and so neither do its sums for one host or tier. They are dear to
-// make, and the page asks for them again every second, so the latest are kept.
+// A stored window's sums for one host or tier are dear to make, and the page asks for them again
+// every second. So the latest are kept.
 #pragma once
 
 #include <array>
@@ -21,8 +21,8 @@ class SelectedWindows {
     WindowInfo info;
     std::string summary;
   };
-  // A window, a tier and a host.
-  using Key = std::tuple<Window, std::optional<std::string>, std::optional<std::string>>;
+  // A window, its digest, a tier and a host.
+  using Key = std::tuple<Window, uint64_t, std::optional<std::string>, std::optional<std::string>>;
 
   static constexpr size_t kMostBytes = 8 << 20;
 

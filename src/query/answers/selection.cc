@@ -188,7 +188,7 @@ void SelectedResults::Make(WindowRange range) {
     }
     read_ += info.head.requests;
     if (stride > 1) sampled.push_back(info.window);
-    const Made made = kept_ != nullptr ? kept_->Find(KeyOf(info.window)) : nullptr;
+    const Made made = kept_ != nullptr ? kept_->Find(KeyOf(info)) : nullptr;
     if (made) Keep(made);
     return made != nullptr;
   });
@@ -226,8 +226,9 @@ void SelectedResults::Add(WindowInfo info, Picked graphs) {
     counts_[info.window].skipped = info.head.requests;
     return;
   }
+  const SelectedWindows::Key key = KeyOf(info);
   const Made made = SumOf(std::move(info), requests.list());
-  if (kept_ != nullptr && made->info.stored()) kept_->Keep(KeyOf(made->info.window), made);
+  if (kept_ != nullptr && made->info.stored()) kept_->Keep(key, made);
   Keep(made);
 }
 

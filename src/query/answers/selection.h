@@ -64,8 +64,8 @@ class SelectedResults : public Results {
   void Read(std::span<WindowInfo> unread);
   void Add(WindowInfo info, Picked graphs);
   void Keep(const Made& made);
-  SelectedWindows::Key KeyOf(Window window) const {
-    return {window, selector_.tier, selector_.host};
+  SelectedWindows::Key KeyOf(const WindowInfo& all) const {
+    return {all.window, all.head.digest, selector_.tier, selector_.host};
   }
 
   Results& all_;

@@ -60,7 +60,7 @@ std::optional<Summary> SummaryToNameBy(Results& results, const Extent& extent, W
 // Provisional results may lack any hop: its host is late, or its linker has just taken over.
 void NameMissingCallees(Results& results, const Extent& extent, WindowRange range,
                         ServiceTable& table) {
-  const Window since = std::min(range.begin, extent.stored_before()) - kMinuteWindows;
+  const Window since = std::min(range.begin, extent.final_before) - kMinuteWindows;
   for (const WindowRange time :
        {WindowRange{since, range.begin}, {range.end, extent.windows.end}}) {
     if (const auto summary = SummaryToNameBy(results, extent, time, IsAny, table))
@@ -202,7 +202,7 @@ Services ServicesIn(Results& results, const Extent& extent, WindowRange range, c
     }
   }
   NameCallees(summary, IsAny, table);
-  if (range.end > extent.stored_before()) NameMissingCallees(results, extent, range, table);
+  if (range.end > extent.final_before) NameMissingCallees(results, extent, range, table);
   NameSilentCallees(results, extent, range, table);
   if (AwaitsAHost(results, extent, range))
     services.perhaps_late = NameLateCallees(results, extent, table);

@@ -54,6 +54,7 @@ void WriteExtent(JsonWriter& json, WindowRange range, const Extent& extent,
       .Field("stored_before_ns", StartOf(std::min(extent.stored_before(), extent.windows.end)))
       .Field("sampled_from_ns",
              StartOf(extent.sampled.empty() ? extent.windows.end : extent.sampled[0].begin))
+      .IfAny("revision", extent.rejoin_steps)
       .Field("live", extent.live)
       .Field("draining", extent.draining)
       .Values("sealed_without", SealedWithout(range, extent))

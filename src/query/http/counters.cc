@@ -17,30 +17,53 @@ constexpr size_t kValues = kFields.size() + kBucketBounds.size();
 
 }  // namespace
 
-void Counters::Add(Answerer& answerer, Nanos from, Nanos to) {
-  if (from >= to) return;
-  std::vector<Json> rows;
-  ForEachLine(
-      answerer, {"services", {{"range", UnixRange(from, to)}, {"buckets", "true"}}},
-      [&](std::string_view line) { rows.push_back(Json::parse(line)); }, [](auto) {});
-  std::ranges::sort(rows, std::greater(),
-                    [](const Json& row) { return row["calls"].get<uint64_t>(); });
-  for (const Json& row : rows) {
+Counters::Sums Counters::Read(Answerer& answerer, Nanos from, Nanos to) {
+  if (from >= to) return {};
+  Sums sums;
+  const auto add = [&](std::string_view line) {
+    Json row = Json::parse(line);
     const auto text = [&](const char* key) {
       return row[key].is_null() ? "" : row[key].get<std::string>();
     };
     const bool edge = !row["caller"].is_null();
-    Names names =
+    const Names names =
         edge ? Names{text("caller"), text("callee")} : Names{text("callee"), text("operation")};
-    auto& all = series_[edge ? 1 : 0];
-    // The last quarter of the places is for the rest of each tier.
-    if (!all.contains(names) && 4 * all.size() >= 3 * kMostSeries) names.second = kOthers;
-    if (!all.contains(names) && all.size() + 1 >= kMostSeries) names.first = kOthers;
-    Series& series = all.try_emplace(names, Values(kValues)).first->second;
-    series.used = to;
+    Values& values = sums.emplace_back(Key{edge, names}, Values(kValues)).second;
     for (size_t i = 0; i < kValues; ++i)
-      series.values[i] +=
+      values[i] =
           (i < kFields.size() ? row[kFields[i]] : row["buckets"][i - kFields.size()]).get<double>();
+  };
+  ForEachLine(answerer, {"services", {{"range", UnixRange(from, to)}, {"buckets", "true"}}}, add,
+              [](auto) {});
+  std::ranges::sort(sums, std::greater(), [](const auto& sum) { return sum.second[0]; });
+  return sums;
+}
+
+void Counters::Count(Key key, const Values& values, Nanos at) {
+  auto& [edge, names] = key;
+  auto& all = series_[edge ? 1 : 0];
+  // The last quarter of the places is for the rest of each tier.
+  if (!all.contains(names) && 4 * all.size() >= 3 * kMostSeries) names.second = kOthers;
+  if (!all.contains(names) && all.size() + 1 >= kMostSeries) names.first = kOthers;
+  Series& series = all.try_emplace(names, Values(kValues)).first->second;
+  series.used = at;
+  series.values += values;
+}
+
+// A counter cannot fall, so what has left a series stays in it.
+void Counters::CountWhatWasAdded(Answerer& answerer) {
+  std::map<Key, Values> now;
+  for (const auto& [key, values] : Read(answerer, provisional_from_, counted_until_))
+    now.try_emplace(key, kValues).first->second += values;
+  for (auto& [key, added] : now) {
+    // One long range folds rare series together that the short ones had apart.
+    if (key.second.first == kOthers || key.second.second == kOthers) continue;
+    Values& counted = provisional_.try_emplace(key, kValues).first->second;
+    added -= counted;
+    added[added < 0.0] = 0;
+    if (added.max() == 0) continue;
+    counted += added;
+    Count(key, added, counted_until_);
   }
 }
 
@@ -58,7 +81,19 @@ void Counters::Update(Answerer& answerer, const Json& status) {
   const Nanos from = std::max(counted_until_, oldest);
   const Nanos stored = std::max(from, std::min(extent["stored_before_ns"].get<Nanos>(), newest));
   if (status.value("results_lost", false)) counted_until_ = stored;  // It may never be read.
-  Add(answerer, from, stored);
+  provisional_from_ = provisional_from_ == 0 ? from : std::max(provisional_from_, oldest);
+  if (const auto revision = extent.value<uint64_t>("revision", 0); revision != revision_) {
+    CountWhatWasAdded(answerer);
+    revision_ = revision;
+  }
+  if (extent["final_before_ns"] >= from) {
+    provisional_from_ = from;
+    provisional_.clear();
+  }
+  for (const auto& [key, values] : Read(answerer, from, stored)) {
+    provisional_.try_emplace(key, kValues).first->second += values;
+    Count(key, values, stored);
+  }
   counted_until_ = stored;
   for (auto& all : series_)
     std::erase_if(all, [&](const auto& each) { return each.second.used + kIdle < stored; });

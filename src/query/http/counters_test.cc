@@ -46,6 +46,24 @@ TEST(Counters, CountEachStoredRequestOnce) {
   EXPECT_EQ(Scrape(counters, Stored(results)), std::vector{RequestsIn(results)});
 }
 
+TEST(Counters, GetOnceWhatAReturnedHostAdds) {
+  Counters counters;
+  const auto awaiting = [](FakeResults& results, uint64_t rejoin_steps) -> FakeResults& {
+    results.extent.final_before = results.extent.windows.begin;
+    results.extent.awaiting_before = results.extent.windows.end;
+    results.extent.rejoin_steps = rejoin_steps;
+    return results;
+  };
+  FakeResults split;
+  split.Add(Calls({1, "GET /a"}, 60), 0, 10);
+  EXPECT_EQ(Scrape(counters, awaiting(split, 0)), std::vector{RequestsIn(split)});
+  FakeResults whole;
+  whole.Add(Calls({1, "GET /a"}, 100), 0, 20);
+  for (const uint64_t steps : {1, 2})
+    EXPECT_EQ(Scrape(counters, awaiting(whole, steps)), std::vector{RequestsIn(whole)});
+  EXPECT_EQ(Scrape(counters, Stored(whole)), std::vector{RequestsIn(whole)});
+}
+
 TEST(Counters, KeepNoRequestThatWasOnlyProvisional) {
   Counters counters;
   FakeResults early;

@@ -1,6 +1,6 @@
 """`replay --shift` stops for 14 s beside a host that goes on, so windows are stored without it.
 
-With `--late` its requests must be whole, and it must soon keep nobody waiting.
+Its requests must be whole, and it must soon keep nobody waiting.
 """
 
 import collections
@@ -28,8 +28,8 @@ time.sleep(14)
 site.run("replay", "--shift", "recording")
 behind = time.time() - site.ask("status")[0]["stored_before_ns"] / 1e9
 site.await_final()
-need(site.ask("audit")[0]["unmatched"]["late"] > 0, "nothing was stored without it")
-resumed = by_hops(site.ask("requests", "--range=2020-01-01..", "--origin=all", "--late"))
+need(site.ask("audit")[0]["supplements"], "nothing was stored without it")
+resumed = by_hops(site.ask("requests", "--range=2020-01-01..", "--origin=all"))
 offline = run(STITCH, "requests", "--input=recording", "--origin=all", "--json").stdout
 whole = by_hops(map(json.loads, offline.splitlines()))
 verdict(

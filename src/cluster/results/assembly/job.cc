@@ -1,6 +1,7 @@
 #include "cluster/results/assembly/job.h"
 
 #include "analysis/skeleton/assemble.h"
+#include "cluster/results/late/rejoin_job.h"
 #include "cluster/results/store/placing.h"
 
 namespace stitch::results {
@@ -12,6 +13,26 @@ constexpr uint64_t kMostBatchBytes = 32 << 20;
 constexpr uint64_t kWorkingFactor = 4;
 // Smaller tasks share a thread's wake-up.
 constexpr uint64_t kLeastOffloadedBytes = 1 << 20;
+
+// Of one task.
+struct Made {
+  std::optional<Piece> piece;
+  std::vector<Entry> loose;  // For the overlay.
+  Ledger loose_ledger;
+};
+
+Made Make(const linking::Task& task, std::span<const linking::Parcel> parcels) {
+  if (!task.apart) return {linking::Assemble(task, parcels)};
+  linking::Parted parted = linking::AssembleApart(task, parcels);
+  Made made{std::move(parted.firm)};
+  if (parted.loose) {
+    AddEntriesWithHead(*parted.loose, made.loose);
+    made.loose_ledger = parted.loose->head.ledger;
+  }
+  AddRejoinInput(task, parted, made.loose);
+  for (Entry& entry : made.loose) entry.loose = true;
+  return made;
+}
 
 class Doing : public std::enable_shared_from_this<Doing> {
  public:
@@ -58,13 +79,13 @@ class Doing : public std::enable_shared_from_this<Doing> {
   }
 
   void Assemble() {
-    pieces_.assign(batch_.size(), {});
+    made_.assign(batch_.size(), {});
     for (size_t begin = 0, end = 0; begin < batch_.size(); begin = end) {
       end += FirstWeighing(batch_.subspan(begin), kLeastOffloadedBytes).size();
       const auto assemble = [=, this] {
         for (size_t i = begin; i < end && !*cancelled_; ++i) {
           const auto parcels = errand_->parcels().first(order_ends_[i + 1]).subspan(order_ends_[i]);
-          pieces_[i] = linking::Assemble(batch_[i], parcels);
+          made_[i] = Make(batch_[i], parcels);
         }
       };
       Offload(WeightOf(batch_.subspan(begin, end - begin)), assemble, [this] { Collect(); });
@@ -73,9 +94,13 @@ class Doing : public std::enable_shared_from_this<Doing> {
 
   void Collect() {
     errand_.reset();
-    for (const Piece& piece : std::exchange(pieces_, {})) {
-      result_.heads[piece.window] += piece.head;
-      AddEntries(piece, result_.entries);
+    for (Made& made : std::exchange(made_, {})) {
+      if (const std::optional<Piece>& piece = made.piece) {
+        result_.heads[piece->window] += piece->head;
+        AddEntries(*piece, result_.entries);
+      }
+      if (!made.loose.empty()) result_.heads[kLooseSum].ledger += made.loose_ledger;
+      std::ranges::move(made.loose, std::back_inserter(result_.entries));
     }
     NextBatch();
   }
@@ -126,7 +151,7 @@ class Doing : public std::enable_shared_from_this<Doing> {
   std::span<const linking::Task> batch_;
   std::vector<size_t> order_ends_;  // Of its tasks, after a 0.
   std::optional<Errand> errand_;
-  std::vector<Piece> pieces_;
+  std::vector<Made> made_;
   int running_ = 0;
 };
 

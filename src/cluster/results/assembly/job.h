@@ -23,6 +23,10 @@ struct Job {
   WindowRange windows;
 };
 
+// An overlay has its own heads. So among a step's heads, this key has only the ledger of all its
+// loose requests, for the catalog's total.
+inline constexpr Window kLooseSum = kEndOfTime;
+
 struct JobResult : Setback {
   std::map<Window, PieceHead> heads;
   std::vector<Entry> entries;  // Of partition 0.

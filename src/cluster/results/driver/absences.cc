@@ -238,9 +238,12 @@ void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Ho
 // Moves those that can neither change nor be noted again to a page, once they fill one.
 void Settle(const pb::ControlState& state, wire::Catalog& catalog, AbsenceList& absences) {
   const auto restores = ListRestores(state);
+  const Window unchanging =
+      catalog.rejoin_due().empty() ? EndOf(catalog) : catalog.rejoin_due(0).begin();
   const auto settled = [&](const wire::Absence& absence) {
     if (absence.gap() != 0)
-      return absence.windows().end() <= EndOf(catalog) && !GapOf(absence, state);
+      return absence.windows().end() <= std::min(unchanging, EndOf(catalog)) &&
+             !GapOf(absence, state);
     const pb::Tenure* former = FindById(state.former(), absence.tenure());
     return absence.windows().end() <= EndOf(catalog) &&
            std::ranges::none_of(restores, std::bind_front(IsOf, std::cref(absence))) &&
@@ -248,7 +251,7 @@ void Settle(const pb::ControlState& state, wire::Catalog& catalog, AbsenceList& 
   };
   EraseIf(absences, [&](const wire::Absence& absence) {
     const WindowRange kept{catalog.floors().kept(), kEndOfTime};
-    return Empty(Overlap(FromWire(absence.windows()), kept)) && settled(absence);
+    return !intersects(StillAbsent(absence), AsInterval(kept)) && settled(absence);
   });
   if (std::ranges::count_if(absences, settled) < kPageAbsences) return;
   AbsenceList page;

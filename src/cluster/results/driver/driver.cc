@@ -8,6 +8,7 @@
 #include "base/core/log.h"
 #include "cluster/control/state.h"
 #include "cluster/control/zones.h"
+#include "cluster/results/late/apartness.h"
 
 namespace stitch::results {
 namespace {
@@ -349,6 +350,7 @@ void Driver::Link(const Manifest& manifest, const Position& after) {
   request.set_rank(ToWire(plan_.rank));
   request.set_timeout_ns(Timeout());
   const wire::Placement& placement = *request.mutable_placement() = Place(kept);
+  const bool apart = !options_.preview && KeepApartIfNeeded(context_, request);
 
   const std::vector<std::string>& linkers = team_.linkers();
   Linked& linked = linked_.emplace_back(
@@ -359,6 +361,7 @@ void Driver::Link(const Manifest& manifest, const Position& after) {
   stretch.set_read_before(after.read_before);
   stretch.set_roster_revision(plan_.roster_revision);
   stretch.set_drained(after.drained);
+  stretch.set_apart(apart);
   stretch.set_together(!stitch::SpanZones(placement.zones()));
   std::vector<join::Gap> gaps =
       RosterGaps(context_.view.state()).In({position_.next, after.read_before});

@@ -275,6 +275,7 @@ wire::Catalog Handover::Conclude() const {
   seam.set_window(EndOf(sealed_));
   seam.set_own_from(context_.view.seal().read_before());
   Tally to_be_booked = taken_->waiting;
+  to_be_booked += OwedByRejoins(sealed_);
   for (const auto& [tenure, reply] : surveyed_) {
     to_be_booked += {reply.held_count(), reply.held_checksum()};
     seam.set_own_from(std::max(seam.own_from(), reply.data_before()));

@@ -86,8 +86,10 @@ void Sealer::Propose() {
   // The lists of hosts may be long, and this is called far more often than they can change.
   const std::pair versions(catalog.version(), state.version());
   std::optional<wire::HostLists> hosts;
-  if (!stored.empty() || !context_.offers.empty() || versions != nothing_late_at_)
+  const std::optional<Rejoined>& rejoined = context_.rejoined;
+  if (!stored.empty() || !context_.offers.empty() || rejoined || versions != nothing_late_at_)
     hosts = *HostListsOf(catalog);
+  if (rejoined) TakeRejoined(*rejoined, catalog, *hosts);
   if (!stored.empty()) {
     NoteAbsences(state, WindowOf(context_.view.Now()), catalog, *hosts,
                  [&](const auto& tenure) { return context_.view.ProgressOf(tenure).closed_at; });
@@ -109,10 +111,11 @@ void Sealer::Propose() {
   const std::optional<Replacement>& thin = context_.replacement;
   const bool thinned = thin && thin->epoch == state.epoch() &&
                        thin->conditions == context_.conditions && Replace(catalog, *thin);
-  if (!Expire(catalog, wanted_) && !thinned && !late && stored.empty() && freed_ == lane_.dropped())
+  if (!Expire(catalog, wanted_) && !thinned && !late && !rejoined && stored.empty() &&
+      freed_ == lane_.dropped())
     return;
   freed_ = lane_.dropped();
-  together |= thinned && thin->together;
+  together |= (thinned && thin->together) || (rejoined && rejoined->together);
   if (together && SpanZones(StayingSites(state))) catalog.set_together_in(catalog.version() + 1);
 
   catalog.clear_running();

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "analysis/skeleton/caution.h"
 #include "cluster/control/state.h"
+#include "cluster/results/late/apartness.h"
 #include "cluster/results/supply/lots.h"
 
 namespace stitch::results {
@@ -16,7 +18,23 @@ Window EarliestCall(Window next) { return next - kHorizonWindows - kSkewWindows;
 // Which kernel it runs on, or 0.
 uint64_t BootOf(const pb::Tenure& tenure) { return tenure.origin().boot(); }
 
-// The peers that joins have found to be untraced.
+// Of the reply's pairs of a stream and a client, those of streams that have met as many as are
+// kept.
+google::protobuf::RepeatedField<uint64_t> ClientsOfOpenServers(const wire::LinkReply& reply) {
+  const auto& pairs = reply.clients_met();
+  absl::flat_hash_map<StreamId, size_t> counts;
+  for (int i = 1; i < pairs.size(); i += 2) ++counts[pairs[i - 1]];
+  google::protobuf::RepeatedField<uint64_t> kept;
+  for (int i = 1; i < pairs.size(); i += 2) {
+    if (counts[pairs[i - 1]] < linking::Caution::kMostClients) continue;
+    kept.Add(pairs[i - 1]);
+    kept.Add(pairs[i]);
+  }
+  return kept;
+}
+
+}  // namespace
+
 void AddPeers(const Album& album, const pb::ControlState& state, wire::Caution& caution) {
   std::set<Guise> clients;
   std::set<uint64_t> servers;
@@ -32,13 +50,14 @@ void AddPeers(const Album& album, const pb::ControlState& state, wire::Caution& 
   }
 }
 
-}  // namespace
-
 void TellAlbum(Context& context, std::span<const wire::LinkReply> replies) {
   Album& album = context.album;
   absl::flat_hash_map<StreamId, StreamId> streams;
-  for (const pb::Tenure& tenure : context.view.state().roster())
+  bool awaits = false;
+  for (const pb::Tenure& tenure : context.view.state().roster()) {
     streams[LotStreamOf(tenure)] = tenure.stream();
+    awaits |= std::ranges::any_of(tenure.gaps(), std::bind_front(IsAwaited, std::cref(tenure)));
+  }
   const auto note = [&](const auto& pairs, auto method) {
     for (int i = 1; i < pairs.size(); i += 2) {
       const auto stream = streams.find(pairs[i - 1]);
@@ -49,8 +68,9 @@ void TellAlbum(Context& context, std::span<const wire::LinkReply> replies) {
     album.Add(reply.looks());
     for (int i = 1; i < reply.served_size(); i += 2)
       album.NoteServer(reply.served(i - 1), reply.served(i));
-    note(reply.clients_met(), &Album::NoteClient);
-    note(reply.servers_met(), &Album::NoteUntraced);
+    // An absent host may be any peer, but not all the clients of a server that takes anyone's.
+    note(awaits ? ClientsOfOpenServers(reply) : reply.clients_met(), &Album::NoteClient);
+    if (!awaits) note(reply.servers_met(), &Album::NoteUntraced);
   }
 }
 

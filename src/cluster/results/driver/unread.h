@@ -14,6 +14,8 @@ namespace stitch::results {
 
 // Adds what all linkers have replied for one step of either lane.
 void TellAlbum(Context& context, std::span<const wire::LinkReply> replies);
+// The peers that joins have found to be untraced.
+void AddPeers(const Album& album, const pb::ControlState& state, wire::Caution& caution);
 
 class Unread {
  public:

@@ -5,6 +5,7 @@
 #include "cluster/control/gaps.h"
 #include "cluster/control/life.h"
 #include "cluster/results/driver/absences.h"
+#include "cluster/results/late/rejoins.h"
 
 namespace stitch::results {
 namespace {
@@ -25,36 +26,48 @@ void TakeTail(const wire::Supplement& tail, wire::HostLists& hosts) {
   *hosts.add_supplements() = tail;
 }
 
-void TakeRecords(const wire::SupplementOffer& offer, const pb::Tenure& tenure,
+// `joinable_from` is as from FirstJoinable.
+void TakeRecords(const wire::SupplementOffer& offer, const pb::Tenure& tenure, Window joinable_from,
                  wire::Catalog& catalog, wire::HostLists& hosts) {
-  const wire::Supplement& added = offer.supplement();
+  wire::Supplement added = offer.supplement();
   pb::Supplemented done;
   done.set_id(tenure.id());
   done.set_before(offer.windows().end());
   InsertById(*catalog.mutable_supplemented(), done);
-  const Ledger ledger = LedgerOf(added);
+  const WindowRange windows = FromWire(added.era().windows());
+  const Window sent_before = tenure.has_end() ? WindowOf(tenure.end().progress()) + 1 : kEndOfTime;
+  const Window records_end = std::max(windows.end, std::min(offer.windows().end(), sent_before));
+  // After a clean stop nothing is missing, however long the gap went on.
+  const WindowRange covered{offer.windows().begin(),
+                            tenure.ending() == pb::CLOSED ? offer.windows().end() : records_end};
+  const pb::Gap& gap = *GapAt(tenure, covered.begin);
+  Ledger ledger = LedgerOf(added);
+  // The join did not know of a stream in its first gap, and so kept nothing apart for it.
+  if (covered.begin >= joinable_from && !Empty(covered) && gap.opened_in() != tenure.id()) {
+    *added.mutable_joinable() = ToWire(covered);
+    Tally& late = ledger.unmatched[static_cast<size_t>(Unmatched::kLate)];
+    MakeDue(covered, std::exchange(late, {}), catalog);
+  }
   const uint64_t lost = std::reduce(ledger.lost.begin(), ledger.lost.end());
   SetTotal(catalog, LedgerOf(catalog) += ledger);
   catalog.set_late_arrived(catalog.late_arrived() + ledger.arrived.count);
   catalog.set_late_lost(catalog.late_lost() + lost);
-  if (!added.has_era()) return;
-  const WindowRange windows = FromWire(added.era().windows());
-  const Window sent_before = tenure.has_end() ? WindowOf(tenure.end().progress()) + 1 : kEndOfTime;
-  NoteLateRecords(
-      tenure, *GapAt(tenure, offer.windows().begin()),
-      {windows.begin, std::max(windows.end, std::min(offer.windows().end(), sent_before))}, hosts);
+  if (added.has_era()) NoteLateRecords(tenure, gap, {windows.begin, records_end}, hosts);
+  if (!added.has_era() && !added.has_joinable()) return;
   auto& all = *hosts.mutable_supplements();
   const auto earlier = std::ranges::find_if(all, [&](const wire::Supplement& old) {
-    return old.era().id() == added.era().id() && old.era().windows().end() == windows.begin;
+    return added.has_era() && old.era().id() == added.era().id() &&
+           old.era().windows().end() == windows.begin && old.has_joinable() == added.has_joinable();
   });
   wire::Supplement& listed = earlier != all.end() ? *earlier : *all.Add() = added;
-  listed.mutable_era()->mutable_windows()->set_end(windows.end);
+  if (added.has_era()) listed.mutable_era()->mutable_windows()->set_end(windows.end);
+  if (added.has_joinable()) listed.mutable_joinable()->set_end(covered.end);
   listed.clear_ledger();
   listed.set_arrived(listed.arrived() + ledger.arrived.count);
   listed.set_lost(listed.lost() + lost);
 }
 
-// Returns whether the audit or an answer would tell.
+// Returns whether that calls for a seal.
 bool DropOutdated(const pb::ControlState& state, wire::Catalog& catalog, wire::HostLists& hosts) {
   EraseIf(*catalog.mutable_supplemented(), [&](const pb::Supplemented& done) {
     const pb::Tenure* tenure = FindById(state.roster(), done.id());
@@ -62,10 +75,18 @@ bool DropOutdated(const pb::ControlState& state, wire::Catalog& catalog, wire::H
   });
   const int before = hosts.supplements_size();
   EraseIf(*hosts.mutable_supplements(), [&](const wire::Supplement& one) {
+    if (one.has_joinable()) return one.joinable().end() <= catalog.floors().graphs();
     return one.has_tail_at() ? !TailStands(one, FindById(state.roster(), one.tenure()), catalog)
                              : one.era().windows().end() <= catalog.floors().graphs();
   });
-  return hosts.supplements_size() != before;
+  bool dropped = hosts.supplements_size() != before;
+  // Its entry stays for the audit, and its files go.
+  for (wire::Supplement& one : *hosts.mutable_supplements()) {
+    if (!one.has_joinable() || !one.has_era() || !IsSpent(one, catalog)) continue;
+    one.clear_era();
+    dropped = true;
+  }
+  return dropped;
 }
 
 // The final mark never moves back, so a host that comes for final windows holds up only later ones.
@@ -87,6 +108,14 @@ void MoveFinalMark(const pb::ControlState& state, Window final_before, wire::Cat
   }
   for (const pb::ControlState::Refused& refused : state.refused()) {
     if (!refused.given_up()) await(refused.host(), refused.first_window());
+  }
+  if (!catalog.rejoin_due().empty() && catalog.rejoin_due(0).begin() < EndOf(catalog)) {
+    const Window due = catalog.rejoin_due(0).begin();
+    for (const wire::Supplement& one : hosts.supplements()) {
+      if (one.has_joinable() && one.joinable().end() + kRejoinMargin > due)
+        await(one.host(), std::max(one.joinable().begin(), due + kSkewWindows));
+    }
+    first = std::min(first, due);
   }
   first == kEndOfTime ? catalog.clear_awaited_from() : catalog.set_awaited_from(first);
 }
@@ -112,15 +141,17 @@ bool IsOpen(const wire::SupplementOffer& offer, const pb::ControlState& state,
 bool NoteLateHosts(const pb::ControlState& state, const wire::Catalog& sealed, Offers& offers,
                    wire::Catalog& catalog, wire::HostLists& hosts) {
   std::erase_if(offers, [&](const auto& one) { return !IsOpen(one.second, state, sealed); });
+  const Window joinable_from = FirstJoinable(catalog);
   for (const auto& [id, offer] : offers) {
     offer.supplement().has_tail_at()
         ? TakeTail(offer.supplement(), hosts)
-        : TakeRecords(offer, *FindById(state.roster(), id), catalog, hosts);
+        : TakeRecords(offer, *FindById(state.roster(), id), joinable_from, catalog, hosts);
     if (offer.together()) catalog.set_together_in(sealed.version() + 1);
   }
-  const bool dropped = DropOutdated(state, catalog, hosts);
+  const bool closed = CloseRejoins(catalog);
   MoveFinalMark(state, FinalBefore(sealed), catalog, hosts);
-  return !offers.empty() || dropped || FinalBefore(catalog) != FinalBefore(sealed) ||
+  const bool dropped = DropOutdated(state, catalog, hosts);
+  return !offers.empty() || closed || dropped || FinalBefore(catalog) != FinalBefore(sealed) ||
          hosts.awaited_size() != HostListsOf(sealed)->awaited_size();
 }
 
@@ -130,6 +161,7 @@ void SetLateMarks(const wire::Catalog& catalog, pb::Seal& seal) {
 }
 
 bool HasAllSupplements(const ClusterView& view, const wire::Catalog& sealed) {
+  if (!sealed.rejoin_due().empty()) return false;
   const pb::ControlState& state = view.state();
   std::map<TenureId, Window> tails_from;
   const auto hosts = HostListsOf(sealed);

@@ -24,7 +24,7 @@ bool NoteLateHosts(const pb::ControlState& state, const wire::Catalog& sealed, O
 void SetLateMarks(const wire::Catalog& catalog, pb::Seal& seal);
 
 // Whether every gap has its supplement, which for a host that is given up ends with a tail of all
-// that it has sent.
+// that it has sent, and no rejoin is due.
 bool HasAllSupplements(const ClusterView& view, const wire::Catalog& sealed);
 
 // By tenure, the batch before which its listed tail ends.

@@ -84,7 +84,10 @@ void Supplementer::StartNext() {
 bool Supplementer::StartOn(const pb::Tenure& tenure, const std::map<TenureId, uint64_t>& tails) {
   const std::optional<SlicerPlace> place = context_.view.PlaceOfSlicer(tenure.id());
   if (!place) return false;
-  const WindowRange due = DueForSupplement(tenure, place->complete_before, context_.view.seal());
+  WindowRange due = DueForSupplement(tenure, place->complete_before, context_.view.seal());
+  // An offer is joinable as a whole, or not at all.
+  if (const Window joinable = FirstJoinable(context_.catalogs.sealed); due.begin < joinable)
+    due.end = std::min(due.end, joinable);
   const auto tail = tails.find(tenure.id());
   const bool lacks_tail = HasOpenGap(tenure) && place->idle &&
                           place->complete_before != kEndOfTime &&
@@ -150,19 +153,8 @@ Supplementer::Era Supplementer::EraFor(const wire::Supplement& supplement, Windo
       last.mapped().end == from && !supplement.has_tail_at()) {
     return last.mapped();
   }
-  Era era{.gap = supplement.gap(), .epoch = state.epoch()};
-  era.placement.set_era(context_.loop.Random() | 1);
-  era.placement.set_partitions(1);
+  Era era{PlaceAtRandom(context_, kTimeout), supplement.gap(), state.epoch()};
   era.placement.set_supplement(true);
-  era.placement.set_copies(CopiesOf(state));
-  era.placement.set_timeout_ns(kTimeout);
-  std::map<uint64_t, Sites::value_type> shuffled;
-  for (const auto& site : FitSites(context_))
-    shuffled.emplace(HashBytes(site.first, era.placement.era()), site);
-  for (const auto& [hash, site] : shuffled) {
-    era.placement.add_addresses(site.first);
-    era.placement.add_zones(site.second);
-  }
   return era;
 }
 

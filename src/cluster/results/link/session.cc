@@ -2,7 +2,9 @@
 
 #include "analysis/graph/fields.h"
 #include "analysis/skeleton/carry.h"
+#include "analysis/skeleton/loose.h"
 #include "cluster/control/state.h"
+#include "cluster/results/assembly/job.h"
 #include "cluster/results/store/placing.h"
 
 namespace stitch::results {
@@ -40,7 +42,8 @@ void AddHeads(Heads heads, std::span<const Bytes> others, std::vector<Entry>& en
       sum += PieceHead::Decode(in);
     }
   }
-  Ledger ledger;
+  const auto loose = heads.extract(kLooseSum);
+  Ledger ledger = loose ? loose.mapped().ledger : Ledger();
   WireWriter out;
   for (const auto& [window, head] : heads) {
     head.Encode(out);
@@ -286,7 +289,12 @@ void Session::BeginNext() {
     origins.LoadLooks(step->request.caution().looks());
     origins.AddGaps(join::DecodeGaps(step->request.gaps()));
     for (const Guise client : step->caution.clients) origins.Clear(client);
-    step->outbox = (*linker)->Begin(FromWire(step->request.windows()), step->request.everything());
+    const wire::LinkRequest& request = step->request;
+    linking::Caution peers = CautionOf(request.peers());
+    const linking::Apartness apart{std::move(peers.servers), std::move(peers.clients),
+                                   std::move(peers.open), request.saves_state()};
+    step->outbox = (*linker)->Begin(FromWire(request.windows()), request.everything(),
+                                    request.placement().apart() ? &apart : nullptr);
     if (alone) step->Finish(**linker, {});
   };
   Offload(Awaited(step->rank(), Demand::kLink, alone ? step->pushed_bytes : step->pushed_bytes / 2),

@@ -40,6 +40,7 @@ Extent ExtentOf(const Gatherer& gatherer) {
                   return host.complete_before() != kEndOfTime;
                 })};
   extent.awaiting_before = EndOf(sealed);
+  extent.rejoin_steps = sealed.rejoin_steps();
   const auto hosts = HostListsOf(sealed);
   for (const wire::AwaitedHost& awaited : hosts->awaited())
     extent.awaited.push_back({awaited.host(), awaited.from()});
@@ -49,7 +50,7 @@ Extent ExtentOf(const Gatherer& gatherer) {
   for (const wire::Supplement& one : hosts->supplements()) {
     const WindowRange kept =
         Overlap(FromWire(one.era().windows()), {sealed.floors().graphs(), kEndOfTime});
-    if (!Empty(kept)) extent.supplements.push_back({one.host(), kept});
+    if (!Empty(kept) && !one.has_joinable()) extent.supplements.push_back({one.host(), kept});
   }
   for (const wire::Range& sampled : provisional.sampled()) {
     const WindowRange rest = Overlap(FromWire(sampled), {extent.stored_before(), kEndOfTime});
@@ -127,8 +128,7 @@ std::vector<std::vector<WindowInfo>> ReadTotals(const Gatherer& gatherer,
     head.latencies.KeepEndpoints(wanted);
     if (beside == Beside::kNothing) head.latencies.TakeSites();
     const Window first = RoundDown(window, span);
-    if (!sums.empty() && sums.rbegin()->first == first)
-      return void(sums.rbegin()->second.head += head);
+    if (const auto sum = sums.find(first); sum != sums.end()) return void(sum->second.head += head);
     if (sums.size() == ClusterResults::kMostWindows) {
       throw UsageError("the range has more than {} windows", sums.size());
     }
@@ -499,6 +499,11 @@ Audit ClusterResults::GetAudit() {
     Ledger tails;
     const auto hosts = HostListsOf(reply.sealed());
     for (const wire::Supplement& one : hosts->supplements()) {
+      if (one.has_joinable()) {
+        audit.supplements.push_back(
+            {.of = {one.host(), FromWire(one.joinable())}, .joined = one.arrived()});
+        continue;
+      }
       const Ledger tail = LedgerOf(one);
       tails += tail;
       audit.supplements.push_back({{one.host(), FromWire(one.era().windows())},

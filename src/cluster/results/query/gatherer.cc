@@ -68,9 +68,9 @@ void Gatherer::ReadEach(
     const std::function<void(size_t, const EraSpan&, uint32_t, const Entry&)>& visit) const {
   std::vector<Item> items;
   for (size_t range = 0; range < ranges.size(); ++range) {
-    for (const EraSpan& span : query.supplements ? catalogs_.SupplementSpans(ranges[range])
+    for (const EraSpan& span : query.supplements ? catalogs_.SupplementSpans(ranges[range], false)
                                                  : catalogs_.Spans(query.category, ranges[range])) {
-      const uint32_t partitions = query.one_partition() ? 1 : span.partitions;
+      const uint32_t partitions = query.one_partition() && !span.overlay ? 1 : span.partitions;
       for (uint32_t i = 0; i < partitions; ++i) {
         if (!query.is_wanted || query.is_wanted(range, span, i)) items.push_back({span, i, range});
       }
@@ -129,7 +129,9 @@ std::optional<Gatherer::Request> Gatherer::NextRead(const Query& query, Item& it
           {windows.begin, Field::kSummary, SummarizeSplit(query, series, windows)});
       windows.begin = windows.end;
     } else {
-      return RequestFor(query, series, windows.begin, source, item.range);
+      Request request = RequestFor(query, series, windows.begin, source, item.range);
+      request.second.head.set_indexed(item.span.overlay);
+      return request;
     }
   }
   return std::nullopt;
@@ -195,22 +197,13 @@ WindowSet Gatherer::OutOfReach(WindowRange windows) const {
   return all;
 }
 
-Window Gatherer::NextHeld(const Series& series, WindowRange windows) const {
-  Window next = windows.end;
-  for (const Inventory::Node& node : inventory_.nodes) {
-    const WindowSet later = node.Held(series) & AsInterval(windows);
-    if (!later.empty()) next = std::min(next, later.begin()->lower());
-  }
-  return next;
-}
-
 void Gatherer::FailAsUnknown(const Series& series, WindowRange windows) const {
   const std::string text = fmt::format(
       "the results of {} are unknown: no stitcher that answers holds them all",
       absl::FormatTime(absl::FromUnixNanos(StartOf(windows.begin)), absl::UTCTimeZone()));
   // Another stitcher may reach those that are silent here.
   if (!inventory_.silent.empty()) throw Error("{} ({})", text, inventory_.silent);
-  throw ResultsUnknown({windows.begin, NextHeld(series, windows)}, text);
+  throw ResultsUnknown({windows.begin, inventory_.NextHeld(series, windows)}, text);
 }
 
 void Gatherer::SkipMissing(const Series& series, EraSpan& span) const {
@@ -218,7 +211,7 @@ void Gatherer::SkipMissing(const Series& series, EraSpan& span) const {
   const bool may_return =
       !inventory_.silent.empty() || EndOf(inventory_.catalogs.sealed) > windows.begin;
   if (span.sealed || (attempt_ == 0 && may_return)) FailAsUnknown(series, windows);
-  windows.begin = NextHeld(series, windows);
+  windows.begin = inventory_.NextHeld(series, windows);
 }
 
 }  // namespace stitch::results

@@ -62,9 +62,10 @@ class Gatherer {
     // If set, it says which partitions are read for the part of a range that a span has.
     std::function<bool(size_t range, const EraSpan&, uint32_t partition)> is_wanted;
     std::span<const uint64_t> keys;
-    bool supplements = false;  // They are read in place of the windows' own results.
+    bool supplements =
+        false;  // Those that no rejoin takes are read in place of the windows' own results.
 
-    // The first partition has the heads of them all.
+    // The first partition has the heads of them all, except in an overlay.
     bool one_partition() const { return reduction == wire::ReadRequest::HEADS; }
   };
 
@@ -109,7 +110,6 @@ class Gatherer {
   Request RequestFor(const Query& query, const Series& series, Window begin,
                      const Inventory::Source& source, size_t range = 0) const;
   Bytes SummarizeSplit(const Query& query, const Series& series, WindowRange windows) const;
-  Window NextHeld(const Series& series, WindowRange windows) const;
   [[noreturn]] void FailAsUnknown(const Series& series, WindowRange windows) const;
   void SkipMissing(const Series& series, EraSpan& span) const;
 

@@ -7,7 +7,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include <numeric>
 #include "analysis/detect/policy.h"
+
 #include "base/core/compress.h"
 #include "base/core/wire.h"
 #include "cluster/store/small_file.h"
@@ -36,6 +38,13 @@ constexpr Window kLongestSearch = kSpanFactor * Policy::kRangeBlocks;
 constexpr Window kLongestStep = kLongestSearch - 2 * Policy::kLookBack;
 constexpr size_t kMostOpenBytes = IncidentLog::kMostBytes / 4;
 constexpr int kMostFatalSearches = 2;
+
+// A host's return may yet change the windows that are not final. But a dead host holds them for
+// good, and a verdict needs their graphs. So they are waited for half as long as graphs are kept.
+Window UnchangingBefore(const Extent& extent) {
+  if (!extent.expired && extent.graphs_from <= extent.windows.begin) return extent.final_before;
+  return std::max(extent.final_before, std::midpoint(extent.graphs_from, extent.stored_before()));
+}
 
 using Entries = std::map<std::string, std::string>;
 
@@ -404,7 +413,7 @@ bool IncidentLog::Extend() {
   // What follows an incident shows that it has ended, and that it does not recur.
   const bool growing = extent.live || extent.draining;
   const Window due =
-      std::min(extent.stored_before(), extent.windows.end) - (growing ? Policy::kLookBack : 0);
+      std::min(UnchangingBefore(extent), extent.windows.end) - (growing ? Policy::kLookBack : 0);
   const Window from = std::max(shared_.before, extent.windows.begin);
   if (due - from < (growing ? kShortestStep : 1)) return SearchAgain(extent);
   return Search({from, due}, extent);

@@ -130,6 +130,21 @@ TEST_F(StoredIncidents, KeepTheIdentityThatTheyHadWhileTheyWentOn) {
   EXPECT_EQ(why["final"], true);
 }
 
+TEST_F(StoredIncidents, WaitForAHostThatMayReturnForHalfAsLongAsGraphsAreKept) {
+  Extent& extent = results_.Add(Calm(), 90, 900).extent;
+  extent.awaiting_before = extent.windows.end;
+  extent.final_before = extent.windows.begin + 10;
+  const auto stored = [&] {
+    one_.CatchUp();
+    return std::ranges::count_if(etcd_.keys, [](const auto& key) {
+      return key.first.starts_with("stitch/incidents/record/");
+    });
+  };
+  EXPECT_EQ(stored(), 0);
+  extent.graphs_from = extent.windows.begin + 1;
+  EXPECT_EQ(stored(), 1);
+}
+
 TEST_F(StoredIncidents, ReadTheSameOnAnyStitcherWhateverBecomesOfTheirSummaries) {
   results_.Add(Calm(), 90, 400);
   const std::vector<Json> rows = one_.CatchUp().List();

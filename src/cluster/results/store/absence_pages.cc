@@ -37,8 +37,10 @@ class Record {
  private:
   void Add(const AbsenceList& absences) {
     for (const wire::Absence& absence : absences) {
-      unpacked_.push_back({absence.host(), Overlap(FromWire(absence.windows()), final_),
-                           absence.learned_later(), absence.restore(), absence.unwatched()});
+      for (const Interval run : StillAbsent(absence) & AsInterval(final_)) {
+        unpacked_.push_back({absence.host(), AsRange(run), absence.learned_later(),
+                             absence.restore(), absence.unwatched()});
+      }
     }
   }
 
@@ -55,6 +57,11 @@ std::string PackAbsences(AbsenceList absences) {
 }
 
 }  // namespace
+
+WindowSet StillAbsent(const wire::Absence& absence) {
+  return WindowSet(AsInterval(FromWire(absence.windows()))) -
+         AsInterval(FromWire(absence.rejoined()));
+}
 
 AbsenceList UnpackAbsences(std::string_view packed) {
   std::string bytes;

@@ -5,6 +5,7 @@
 
 #include "cluster/control/state.pb.h"
 #include "cluster/results/results.pb.h"
+#include "cluster/results/store/window_set.h"
 #include "query/answers/results.h"
 
 namespace stitch::results {
@@ -14,6 +15,9 @@ using AbsenceList = google::protobuf::RepeatedPtrField<wire::Absence>;
 inline constexpr int kPageAbsences = 512;
 // Beyond this, some megabytes, the oldest windows expire together with their page.
 inline constexpr int kMaxAbsencePages = 1024;
+
+// Its windows, but for those that a rejoin has given the host.
+WindowSet StillAbsent(const wire::Absence& absence);
 
 // Throws Error.
 AbsenceList UnpackAbsences(std::string_view packed);

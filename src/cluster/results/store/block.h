@@ -58,12 +58,15 @@ enum class Field : uint8_t {
   kCut,          // A thinned sum begins here. It has no bytes.
   kLateRecords,  // Of a supplement: a host window, as a zstd frame.
   kPostings,
+  kLooseRecords,  // These two are beside loose requests, for a rejoin to read.
+  kLinkerState,
+  kRejoinState,  // Under the last window of a rejoin's step.
 };
 
 constexpr uint32_t Bit(Field field) { return 1U << static_cast<int>(field); }
 inline constexpr uint32_t kGraphFields =
     Bit(Field::kSlowGraphs) | Bit(Field::kOtherGraphs) | Bit(Field::kHeldGraphs);
-inline constexpr uint32_t kAllFields = 2 * Bit(Field::kPostings) - 1;
+inline constexpr uint32_t kAllFields = 2 * Bit(Field::kRejoinState) - 1;
 
 constexpr Category CategoryOf(Field field) {
   if (field == Field::kResidue) return Category::kResidue;
@@ -76,6 +79,7 @@ struct Entry {
   Window window = 0;
   Field field = Field::kHead;
   Bytes bytes;
+  bool loose = false;  // Until it is in a block: it is for the era's overlay.
 };
 
 struct Block {

@@ -12,6 +12,7 @@
 #include "cluster/control/options.h"
 #include "cluster/control/state.h"
 #include "cluster/results/store/absence_pages.h"
+#include "cluster/results/store/overlays.h"
 #include "cluster/results/store/window_set.h"
 
 namespace stitch::results {
@@ -40,6 +41,14 @@ Window FloorOf(const Catalogs& catalogs, Category category, bool provisional) {
   return category == Category::kGraphs ? floors.graphs() : floors.kept();
 }
 
+void AddOverlaySpans(const google::protobuf::RepeatedPtrField<wire::Era>& eras, WindowRange windows,
+                     std::vector<EraSpan>& spans) {
+  for (const wire::Era& era : eras) {
+    const WindowRange part = Overlap(FromWire(era.windows()), windows);
+    if (!Empty(part)) spans.push_back({era.id(), era.partitions(), part, true, true});
+  }
+}
+
 void MoveHostsToPages(std::string_view payload, wire::Catalog& catalog) {
   wire::HostLists lists;
   lists.ParseFromArray(payload.data(), payload.size());
@@ -56,7 +65,8 @@ Window CrowdedBySupplements(const wire::Catalog& catalog) {
   if (hosts->supplements_size() <= kMaxSupplements) return 0;
   std::vector<Window> ends;
   for (const wire::Supplement& one : hosts->supplements())
-    ends.push_back(one.has_tail_at() ? kEndOfTime : one.era().windows().end());
+    ends.push_back(one.has_tail_at() ? kEndOfTime
+                                     : std::max(one.era().windows().end(), one.joinable().end()));
   const auto last_to_go = ends.end() - kMaxSupplements - 1;
   std::ranges::nth_element(ends, last_to_go);
   return *last_to_go == kEndOfTime ? 0 : *last_to_go;
@@ -219,6 +229,7 @@ void Extend(wire::Catalog& catalog, const wire::Stretch& stretch) {
   if (catalog.data_from() == 0) catalog.set_data_from(stretch.data_from());
   catalog.set_drained(stretch.drained());
   catalog.set_linkers(stretch.linkers());
+  AddLooseWindows(stretch, catalog);
 
   Ledger added = LedgerOf(stretch);
   if (catalog.has_seam()) {
@@ -267,6 +278,7 @@ bool Expire(wire::Catalog& catalog, const wire::Floors& wanted) {
   int gone = 0;
   while (gone + 1 < eras.size() && eras[gone].windows().end() <= catalog.floors().kept()) ++gone;
   eras.DeleteSubrange(0, gone);
+  DropOverlays({0, catalog.floors().kept()}, catalog);
   EraseIf(pages, [&](const auto& page) { return page.windows().end() <= catalog.floors().kept(); });
   return true;
 }
@@ -304,6 +316,7 @@ bool Replace(wire::Catalog& catalog, const Replacement& replacement) {
   for (const wire::Era& era : before) add(era, {0, windows.begin});
   add(replacement.era, windows);
   for (const wire::Era& era : before) add(era, {windows.end, kEndOfTime});
+  DropOverlays(windows, catalog);
   if (!catalog.has_thinned()) catalog.mutable_thinned()->set_begin(windows.begin);
   catalog.mutable_thinned()->set_end(windows.end);
   return true;
@@ -325,21 +338,39 @@ std::vector<EraSpan> Catalogs::Spans(Category category, WindowRange windows) con
     if (sealed.linkers() > 0 && !spans.empty()) spans.back().partitions = sealed.linkers();
     return spans;
   }
+  const std::vector<EraSpan> overlays = OverlaySpans(category, windows);
   windows.begin = std::max(windows.begin, EndOf(sealed));
   for (const wire::Era& era : provisional.eras()) {
     const WindowRange part = Overlap(FromWire(era.windows()), windows);
     if (!Empty(part)) spans.push_back({era.id(), era.partitions(), part, false});
   }
+  spans.insert(spans.end(), overlays.begin(), overlays.end());
   return spans;
 }
 
-std::vector<EraSpan> Catalogs::SupplementSpans(WindowRange windows) const {
+std::vector<EraSpan> Catalogs::OverlaySpans(Category category, WindowRange windows) const {
+  std::vector<EraSpan> spans;
+  windows.begin = std::max(windows.begin, FloorOf(*this, category, false));
+  AddOverlaySpans(sealed.loose(), windows, spans);
+  AddOverlaySpans(sealed.rejoined(), windows, spans);
+  return spans;
+}
+
+std::vector<EraSpan> Catalogs::LooseRecordSpans(WindowRange windows) const {
+  std::vector<EraSpan> spans;
+  windows.begin = std::max(windows.begin, sealed.floors().graphs());
+  AddOverlaySpans(sealed.loose_records(), windows, spans);
+  return spans;
+}
+
+std::vector<EraSpan> Catalogs::SupplementSpans(WindowRange windows,
+                                               std::optional<bool> joinable) const {
   std::vector<EraSpan> spans;
   windows.begin = std::max(windows.begin, sealed.floors().graphs());
   const auto hosts = HostListsOf(sealed);
   for (const wire::Supplement& supplement : hosts->supplements()) {
     const WindowRange part = Overlap(FromWire(supplement.era().windows()), windows);
-    if (!Empty(part))
+    if (!Empty(part) && joinable.value_or(supplement.has_joinable()) == supplement.has_joinable())
       spans.push_back({.era = supplement.era().id(), .partitions = 1, .windows = part});
   }
   return spans;
@@ -347,14 +378,20 @@ std::vector<EraSpan> Catalogs::SupplementSpans(WindowRange windows) const {
 
 Needs::Needs(const Catalogs& catalogs)
     : catalogs_(catalogs), supplements_(SupplementErasOf(catalogs.sealed)) {
-  for (const wire::Era& era : catalogs.sealed.eras())
-    sealed_[era.id()].push_back(FromWire(era.windows()));
-  for (const wire::Era& era : catalogs.provisional.eras())
-    provisional_[era.id()].push_back(FromWire(era.windows()));
+  const auto add = [](const auto& eras, EraWindows& to) {
+    for (const wire::Era& era : eras) to[era.id()].push_back(FromWire(era.windows()));
+  };
+  const wire::Catalog& sealed = catalogs.sealed;
+  for (const auto* eras : {&sealed.eras(), &sealed.loose(), &sealed.rejoined()})
+    add(*eras, sealed_);
+  for (const auto* eras : {&sealed.loose(), &sealed.loose_records()}) add(*eras, loose_graphs_);
+  add(catalogs.provisional.eras(), provisional_);
 }
 
 std::span<const WindowRange> Needs::Listed(const Series& series) const {
+  const bool loose = series.category == Category::kGraphs && loose_graphs_.contains(series.era);
   const EraWindows& eras = series.provisional             ? provisional_
+                           : loose                        ? loose_graphs_
                            : sealed_.contains(series.era) ? sealed_
                                                           : *supplements_;
   const auto era = eras.find(series.era);
@@ -365,7 +402,14 @@ WindowRange Needs::Of(const Series& series) const {
   const std::span<const WindowRange> listed = Listed(series);
   if (listed.empty()) return {};
   const Window floor = FloorOf(catalogs_, series.category, series.provisional);
-  return {std::max(listed.front().begin, floor), listed.back().end};
+  return {std::max(std::ranges::min(listed, {}, &WindowRange::begin).begin, floor),
+          std::ranges::max(listed, {}, &WindowRange::end).end};
+}
+
+WindowSet Needs::Within(const Series& series, WindowRange windows) const {
+  WindowSet all;
+  for (const WindowRange some : Listed(series)) all += AsInterval(some);
+  return all & AsInterval(Overlap(windows, Of(series)));
 }
 
 bool Needs::Any(const Series& series, WindowRange windows) const {

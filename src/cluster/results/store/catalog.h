@@ -9,6 +9,7 @@
 #include "cluster/results/results.pb.h"
 #include "cluster/results/store/block_store.h"
 #include "cluster/results/store/host_lists.h"
+#include "cluster/results/store/window_set.h"
 
 namespace stitch::results {
 
@@ -74,7 +75,8 @@ struct EraSpan {
   uint64_t era = 0;
   uint32_t partitions = 0;
   WindowRange windows;
-  bool sealed = true;  // Or else it is a preview's.
+  bool sealed = true;    // Or else it is a preview's.
+  bool overlay = false;  // It adds to another span's windows: see overlays.h.
 
   Series Of(uint32_t partition, Category category) const {
     return {era, partition, category, !sealed};
@@ -85,10 +87,15 @@ struct EraSpan {
 struct Catalogs {
   // Takes each of these that is newer.
   void Learn(const wire::Catalog& other_sealed, const wire::Previews& other_provisional);
-  // In order. Only what is still kept in `category`; previews only where nothing is stored.
+  // In order, and then the overlays. Only what is still kept in `category`; previews only where
+  // nothing is stored.
   std::vector<EraSpan> Spans(Category category, WindowRange windows) const;
-  // The same of the supplements, which are in kGraphs, in any order.
-  std::vector<EraSpan> SupplementSpans(WindowRange windows) const;
+  // The overlays alone, in any order.
+  std::vector<EraSpan> OverlaySpans(Category category, WindowRange windows) const;
+  // These two are in kGraphs, and in any order. Unless `joinable` is set, both kinds are listed.
+  std::vector<EraSpan> LooseRecordSpans(WindowRange windows) const;
+  std::vector<EraSpan> SupplementSpans(WindowRange windows,
+                                       std::optional<bool> joinable = std::nullopt) const;
 
   wire::Catalog sealed;
   wire::Previews provisional;
@@ -101,6 +108,7 @@ class Needs {
 
   // From the first to the last of them.
   WindowRange Of(const Series& series) const;
+  WindowSet Within(const Series& series, WindowRange windows) const;
   bool Any(const Series& series, WindowRange windows) const;
 
  private:
@@ -111,6 +119,7 @@ class Needs {
   std::shared_ptr<const EraWindows> supplements_;
   EraWindows sealed_;
   EraWindows provisional_;
+  EraWindows loose_graphs_;  // With those that only a rejoin reads.
 };
 
 }  // namespace stitch::results

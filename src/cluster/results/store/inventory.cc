@@ -37,6 +37,15 @@ Inventory::Source Inventory::Find(const Series& series, WindowRange windows, uin
   return {best[(Mix(series.era, series.partition) + turn) % best.size()], best_rank.second};
 }
 
+Window Inventory::NextHeld(const Series& series, WindowRange windows) const {
+  Window next = windows.end;
+  for (const Node& node : nodes) {
+    const WindowSet later = node.Held(series) & AsInterval(windows);
+    if (!later.empty()) next = std::min(next, later.begin()->lower());
+  }
+  return next;
+}
+
 void TakeSurvey(Network& network, const std::vector<std::string>& addresses, WindowRange windows,
                 const wire::Catalog& known, Nanos timeout, std::function<void(Inventory)> done,
                 bool with_stand_ins) {

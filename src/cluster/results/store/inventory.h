@@ -36,6 +36,8 @@ struct Inventory {
   // A node that holds the longest run at the start of `windows`. `turn` chooses among equals. One
   // whose disk hangs is the last resort.
   Source Find(const Series& series, WindowRange windows, uint64_t turn) const;
+  // The first of the windows that any node holds, or their end.
+  Window NextHeld(const Series& series, WindowRange windows) const;
 
   // Call it once `nodes` is complete, and before Find.
   void Index();

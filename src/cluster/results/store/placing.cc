@@ -7,6 +7,7 @@
 #include "cluster/control/zones.h"
 #include "cluster/results/calls.h"
 #include "cluster/results/driver/layout.h"
+#include "cluster/results/store/overlays.h"
 
 namespace stitch::results {
 namespace {
@@ -121,12 +122,13 @@ std::vector<Block> BlocksOf(const wire::Placement& placement, uint32_t partition
   std::multimap<std::pair<Window, Field>, const Entry*> sorted;
   for (const Entry& entry : entries) sorted.insert({{entry.window, entry.field}, &entry});
   std::vector<Block> blocks;
-  const auto add = [&](Category category) {
-    Block& block =
-        blocks.emplace_back(Series{placement.era(), partition, category, placement.preview()},
-                            windows, placement.written());
+  const auto add = [&](Category category, bool loose = false) {
+    const uint64_t era = loose ? LooseEraOf(placement.era()) : placement.era();
+    Block& block = blocks.emplace_back(Series{era, partition, category, placement.preview()},
+                                       windows, placement.written());
     for (const auto& [key, entry] : sorted) {
-      if (CategoryOf(entry->field) == category) block.entries.push_back(*entry);
+      if (CategoryOf(entry->field) == category && entry->loose == loose)
+        block.entries.push_back(*entry);
     }
   };
   if (placement.supplement()) {
@@ -136,6 +138,11 @@ std::vector<Block> BlocksOf(const wire::Placement& placement, uint32_t partition
   if (!only_residue) add(Category::kKept);
   if (placement.has_age_ns()) return blocks;
   if (!only_residue) add(Category::kGraphs);
+  if (placement.rejoined()) return blocks;
+  if (!only_residue && placement.apart()) {
+    add(Category::kKept, true);
+    add(Category::kGraphs, true);
+  }
   if (only_residue || (partition == 0 && !placement.preview())) add(Category::kResidue);
   return blocks;
 }
@@ -184,6 +191,29 @@ void AddEntries(const Piece& piece, std::vector<Entry>& entries) {
   const bool few = piece.other_graphs.size() < kGraphsForPeaks * peaks.size();
   add(Field::kIndex, few ? Bytes(WithoutPeaks(piece.index.view())) : piece.index);
   add(Field::kPostings, piece.postings);
+}
+
+void AddEntriesWithHead(const Piece& piece, std::vector<Entry>& entries) {
+  WireWriter head;
+  piece.head.Encode(head);
+  entries.push_back({piece.window, Field::kHead, Bytes(head.Take())});
+  AddEntries(piece, entries);
+}
+
+wire::Placement PlaceAtRandom(const Context& context, Nanos timeout) {
+  wire::Placement placement;
+  placement.set_era(context.loop.Random() | 1);
+  placement.set_partitions(1);
+  placement.set_copies(CopiesOf(context.view.state()));
+  placement.set_timeout_ns(timeout);
+  std::map<uint64_t, Sites::value_type> shuffled;
+  for (const auto& site : FitSites(context))
+    shuffled.emplace(HashBytes(site.first, placement.era()), site);
+  for (const auto& [hash, site] : shuffled) {
+    placement.add_addresses(site.first);
+    placement.add_zones(site.second);
+  }
+  return placement;
 }
 
 void StorePartition(Context& context, const wire::Placement& placement, uint32_t partition,

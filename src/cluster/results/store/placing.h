@@ -11,6 +11,11 @@ namespace stitch::results {
 
 // Adds a piece's entries, except for its head. Any thread may call it.
 void AddEntries(const Piece& piece, std::vector<Entry>& entries);
+// For an overlay, in which each partition has its own heads.
+void AddEntriesWithHead(const Piece& piece, std::vector<Entry>& entries);
+
+// For a new era of one partition, on any nodes that are fit.
+wire::Placement PlaceAtRandom(const Context& context, Nanos timeout);
 
 // Stores all that one partition has for these windows, which may be nothing, on as many disks as
 // the placement wants. `entries` are in any order of windows, and equals keep theirs. Partition 0

@@ -43,13 +43,14 @@ Block ReadSome(BlockStore& store, const Series& series, WindowRange windows,
 }
 
 // Results with no index at all are from before there were any.
-std::vector<Entry> WindowsThatMayHold(const Block& indexes, std::span<const uint64_t> keys) {
+std::vector<Entry> WindowsThatMayHold(const Block& indexes, std::span<const uint64_t> keys,
+                                      bool indexed) {
   std::vector<Entry> windows;
   for (const Entry& index : indexes.entries) {
     if (!index.bytes.empty() && MayHold(index.bytes.view(), keys))
       windows.push_back({index.window});
   }
-  if (!indexes.entries.empty()) return windows;
+  if (indexed || !indexes.entries.empty()) return windows;
   for (Window window = indexes.windows.begin; window < indexes.windows.end; ++window) {
     windows.push_back({window});
   }
@@ -193,7 +194,7 @@ Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
   Block block = ReadSome(store, series, windows, options);
   const std::span keys(request.keys().data(), request.keys_size());
   if (request.reduction() == wire::ReadRequest::MAY_HOLD)
-    block.entries = WindowsThatMayHold(block, keys);
+    block.entries = WindowsThatMayHold(block, keys, request.indexed());
   if (request.reduction() == wire::ReadRequest::POSTINGS) {
     for (Entry& entry : block.entries)
       entry.bytes = Bytes(PostingsWithMarks(entry.bytes.view(), keys));

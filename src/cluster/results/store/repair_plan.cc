@@ -4,6 +4,7 @@
 
 #include "base/core/hash.h"
 #include "cluster/control/zones.h"
+#include "cluster/results/store/overlays.h"
 #include "cluster/results/store/retention.h"
 
 namespace stitch::results {
@@ -160,6 +161,14 @@ class Planner {
   std::vector<RepairPlan> own_;  // and the rest for each.
 };
 
+void Check(Planner& planner, const Needs& needs, const EraSpan& span, Category category) {
+  // What has expired or been replaced since may be gone already.
+  for (const Interval run : needs.Within(span.Of(0, category), span.windows)) {
+    for (uint32_t i = 0; i < span.partitions; ++i)
+      planner.Check(span.Of(i, category), AsRange(run), true);
+  }
+}
+
 }  // namespace
 
 RepairPlans PlanRepair(const Inventory& inventory, const Catalogs& before,
@@ -168,17 +177,14 @@ RepairPlans PlanRepair(const Inventory& inventory, const Catalogs& before,
   const Needs needs(inventory.catalogs);
   for (const Category category : {Category::kResidue, Category::kKept, Category::kGraphs}) {
     for (const EraSpan& span : before.Spans(category, {0, kEndOfTime})) {
-      if (!span.sealed) continue;
-      // What has expired since may be gone already.
-      const WindowRange needed = Overlap(span.windows, needs.Of(span.Of(0, category)));
-      for (uint32_t i = 0; i < span.partitions; ++i)
-        planner.Check(span.Of(i, category), needed, true);
+      if (span.sealed) Check(planner, needs, span, category);
     }
   }
-  for (const EraSpan& span : before.SupplementSpans({0, kEndOfTime})) {
-    const Series series = span.Of(0, Category::kGraphs);
-    planner.Check(series, Overlap(span.windows, needs.Of(series)), true);
-  }
+  std::vector<EraSpan> graphs = before.SupplementSpans({0, kEndOfTime});
+  // The other loose records are beside the graphs of an overlay, which were checked above.
+  for (const Interval run : RejoinedWindowsOf(before.sealed))
+    std::ranges::copy(before.LooseRecordSpans(AsRange(run)), std::back_inserter(graphs));
+  for (const EraSpan& span : graphs) Check(planner, needs, span, Category::kGraphs);
   return planner.Take();
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/results/store/overlays.h"
 #include "query/answers/thinning.h"
 
 namespace stitch::results {
@@ -69,9 +70,12 @@ bool Counts(const SegmentInfo& info, const Needs& needs) {
 // Whether this seal or a later one may yet make some of it final, or have it read for a join.
 bool Awaited(const SegmentInfo& info, const wire::Catalog& sealed) {
   const auto wrote = [&](const wire::Era& era) {
-    return era.id() == info.series.era && info.windows.end > era.windows().begin();
+    return (era.id() == info.series.era || LooseEraOf(era.id()) == info.series.era) &&
+           info.windows.end > era.windows().begin();
   };
-  const bool expired = info.windows.end <= sealed.floors().kept();
+  const bool expired =
+      info.windows.end <= (info.series.category == Category::kGraphs ? sealed.floors().graphs()
+                                                                     : sealed.floors().kept());
   return (info.seal > sealed.version() && !expired) || std::ranges::any_of(sealed.running(), wrote);
 }
 
