@@ -1,6 +1,8 @@
 """Programs make code that is named for a customer, in each way that gives it a file's name."""
 
+import shutil
 import subprocess
+import zipapp
 
 import pytest
 from test_languages import running
@@ -134,3 +136,35 @@ def test_php_that_is_deployed_under_a_running_server_keeps_its_names(record, tmp
             return "Kestrel::quuxle" in sent_by(recorder)
 
         wait_until(is_named, "that name")
+
+
+@pytest.mark.parametrize("compressed", [False, True])
+def test_a_zipapp_vouches_only_for_its_own_words(record, tmp_path, monkeypatch, compressed):
+    monkeypatch.chdir(tmp_path)
+    for folder in "shop", "cache":
+        (tmp_path / folder).mkdir()
+    (tmp_path / "cache/wilhelmina.py").touch()
+    (tmp_path / "shop/__main__.py").write_text(PYTHON.replace("/nowhere", f"{tmp_path}/shop.pyz"))
+    zipapp.create_archive("shop", "shop.pyz", "/bin/python3" * compressed, compressed=compressed)
+    wanted = ["zorblax", "price_", "search_"]
+    with running("/usr/bin/python3", "shop.pyz") as shop, record("--pid", shop.pid) as recorder:
+        shop.stdin.write(b"wilhelmina\n")
+        shop.stdin.close()
+        wait_until(lambda: all(word in sent_by(recorder) for word in wanted), str(wanted))
+    assert "wilhelmina" not in sent_by(recorder)
+
+
+def test_classes_in_an_image_of_jlink_keep_their_names(record, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "module-info.java").write_text("module shop {}")
+    (tmp_path / "Till.java").write_text(
+        "package com.kestrel; public class Till { static volatile int n;"
+        " static void zorblax() { for (n = 0; n < 3000000; n++); }"
+        " public static void main(String[] none) { for (;; Thread.yield()) zorblax(); } }"
+    )
+    subprocess.run(["javac", "-d", "classes", "module-info.java", "Till.java"], check=True)
+    subprocess.run(["jlink", "-p", "classes", "--add-modules=shop", "--output=image"], check=True)
+    shutil.rmtree("classes")
+    java = ["image/bin/java", "-XX:-UsePerfData", "-m", "shop/com.kestrel.Till"]
+    with running(*java) as shop, record("--pid", shop.pid) as recorder:
+        wait_until(lambda: "Till.zorblax" in sent_by(recorder), "that name")

@@ -147,3 +147,43 @@ def test_a_jars_classes_name_threads_and_its_data_does_not(record, tmp_path):
             wait_until(lambda: has_text(recorder, "zorblax-1"), "that name")
     names = {thread["name"] for thread in recorder.trace.of("thread")}
     assert {name for name in names if name.startswith("pdf")} == {"pdf *"}
+
+
+JAVA_SERVER = """
+public class Main {
+  public static void main(String[] none) throws Exception {
+    var address = new java.net.InetSocketAddress("127.0.0.1", 0);
+    var server = com.sun.net.httpserver.HttpServer.create(address, 50);
+    server.createContext("ROUTE", call -> { call.sendResponseHeaders(200, -1); call.close(); });
+    server.start();
+    System.out.println(server.getAddress().getPort());
+  }
+}
+"""
+
+
+def test_one_jvm_does_not_vouch_for_another(record, tmp_path):
+    for folder, route in ("admin", "/reports/ottoline"), ("shop", "/"):
+        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "Main.java").write_text(JAVA_SERVER.replace("ROUTE", route))
+        subprocess.run(["javac", "Main.java"], cwd=tmp_path / folder, check=True)
+    (tmp_path / "port").touch()
+    both = "(cd admin; exec java Main > ../port) & (cd shop; exec java Main) & wait"
+
+    def get(port, path):
+        urllib.request.urlopen(f"http://127.0.0.1:{int(port)}{path}").close()
+
+    def is_named(path):
+        get(port, "/")
+        get((tmp_path / "port").read_text(), path)
+        return has_text(recorder, f"GET {path}")
+
+    with running(tmp_path, "sh", "-c", both) as (shell, port), contextlib.ExitStack() as ends:
+        wait_until((tmp_path / "port").read_text, "the other server")
+        for server in family_of(shell.pid)[1:]:
+            ends.callback(os.kill, server, signal.SIGKILL)
+        with record("--pid", shell.pid) as recorder:
+            wait_until(lambda: is_named("/reports/ottoline"), "that name")
+            for _ in range(200):
+                get(port, "/shops/ottoline")
+    assert has_text(recorder, "GET /shops/* #") and not has_text(recorder, "/shops/ottoline")

@@ -3,15 +3,18 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <algorithm>
-#include <cstring>
+#include <array>
+#include <climits>
 #include <string>
 
 #include "base/core/hash.h"
 #include "trace/collector/authorship.h"
 #include "trace/collector/command_line.h"
 #include "trace/collector/deputy/files.h"
+#include "trace/collector/zip_directory.h"
 
 namespace stitch {
 namespace {
@@ -20,20 +23,12 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMostFolderEntries = 20'000;
 constexpr size_t kMostNames = 1 << 19;
-constexpr uint64_t kLongestDirectory = 32 << 20;
+constexpr uint64_t kLongestIndex = 32 << 20;
 
 std::string BytesAt(int file, uint64_t offset, uint64_t size) {
   std::string bytes(size, 0);
   bytes.resize(std::max<ssize_t>(pread(file, bytes.data(), size, static_cast<off_t>(offset)), 0));
   return bytes;
-}
-
-// 0 past the end.
-template <typename Number>
-uint64_t FieldAt(std::string_view bytes, size_t at) {
-  Number number = 0;
-  if (at + sizeof number <= bytes.size()) std::memcpy(&number, bytes.data() + at, sizeof number);
-  return number;
 }
 
 std::vector<std::string> PlacesOnCommandLine(const fs::path& folder, JavaScope scope) {
@@ -82,7 +77,10 @@ JavaCode JavaCodeOf(const fs::path& folder, JavaScope scope) {
     }
   }
   for (TracedEntry& open : ListTraced(folder / "fd")) {
-    if (ReadTracedLink(open.path).extension() == ".jar")
+    const fs::path file = ReadTracedLink(open.path);
+    // `jlink` puts an application's classes in the runtime's image.
+    const bool is_image = file.native().ends_with("/lib/modules");
+    if (file.extension() == ".jar" || (is_image && scope == JavaScope::kAllItMayLoad))
       code.archives.push_back(std::move(open.path));
   }
   return code;
@@ -95,7 +93,8 @@ ClassFiles::ClassFiles(const JavaCode& code) {
     for (size_t at = 0; (at = path.find('/', at)) != path.npos;) Add(path.substr(++at));
   }
   for (const fs::path& archive : code.archives) {
-    if (const std::optional<Descriptor> file = OpenTraced(archive))
+    const std::optional<Descriptor> file = OpenTraced(archive);
+    if (file && !ReadImage(file->get()))
       ReadArchive(file->get(), 0, std::max<off_t>(lseek(file->get(), 0, SEEK_END), 0), false);
   }
   std::ranges::sort(hashes_);
@@ -112,35 +111,48 @@ void ClassFiles::Add(std::string_view path) {
   if (hashes_.size() < kMostNames) hashes_.push_back(HashBytes(path));
 }
 
-// The numbers are offsets in ZIP's records: the directory's end, its entries, and a file's head.
 void ClassFiles::ReadArchive(int file, uint64_t begin, uint64_t end, bool nested) {
-  const uint64_t tail_at = end - std::min<uint64_t>(end - begin, 1 << 12);
-  const std::string tail = BytesAt(file, tail_at, end - tail_at);
-  const size_t last = tail.rfind("PK\5\6");
-  if (last == tail.npos) return;
-  // One of 65,535 files or more has two further records before that.
-  const size_t wide = last >= 76 && tail.compare(last - 76, 4, "PK\6\6") == 0 ? 76 : 0;
-  const uint64_t size = FieldAt<uint32_t>(tail, last + 12), until = tail_at + last - wide;
-  if (size > std::min(until - begin, kLongestDirectory)) return;
-  // A script that launches the archive may precede it.
-  const uint64_t base = until - size - FieldAt<uint32_t>(tail, last + 16);
-  const std::string directory = BytesAt(file, until - size, size);
-  for (std::string_view rest = directory; rest.size() > 46 && rest.starts_with("PK\1\2");) {
-    const std::string_view name = rest.substr(46, FieldAt<uint16_t>(rest, 28));
+  const ReadBytes read = std::bind_front(BytesAt, file);
+  ForEachInZip(read, begin, end, [&](const ZipMember& member) {
+    const std::string_view name = member.name;
     if (name.ends_with(".class")) {
       Add(name);
       constexpr std::string_view kOwn = "-INF/classes/";  // Frameworks put the application's there.
       if (const size_t at = name.find(kOwn); at != name.npos) Add(name.substr(at + kOwn.size()));
-    } else if (name.ends_with(".jar") && !nested && FieldAt<uint16_t>(rest, 10) == 0) {
-      const uint64_t head_at = base + FieldAt<uint32_t>(rest, 42);
-      const std::string head = BytesAt(file, head_at, 30);
-      const uint64_t data =
-          head_at + 30 + FieldAt<uint16_t>(head, 26) + FieldAt<uint16_t>(head, 28);
-      ReadArchive(file, data, data + FieldAt<uint32_t>(rest, 20), true);
+    } else if (name.ends_with(".jar") && !nested && member.is_stored) {
+      const uint64_t data = member.DataAt(read);
+      ReadArchive(file, data, data + member.packed_size, true);
     }
-    const size_t more = FieldAt<uint16_t>(rest, 30) + FieldAt<uint16_t>(rest, 32);
-    rest.remove_prefix(std::min(46 + name.size() + more, rest.size()));
+  });
+}
+
+// An image starts with a header, a hash table, the offset of each file's attributes, those
+// attributes, and the strings that they point to. `jlink` compresses none of these.
+bool ClassFiles::ReadImage(int file) {
+  constexpr size_t kHeader = 28, kFolder = 2, kStem = 3, kEnding = 4;
+  const std::string header = BytesAt(file, 0, kHeader);
+  if (FieldAt<uint32_t>(header, 0) != 0xcafedada) return false;
+  const uint64_t table = 4 * FieldAt<uint32_t>(header, 16);
+  const uint64_t strings_at = table + FieldAt<uint32_t>(header, 20);
+  const uint64_t size = strings_at + FieldAt<uint32_t>(header, 24);
+  if (size > kLongestIndex) return true;
+  const std::string index = BytesAt(file, kHeader + table, size);
+  for (size_t slot = 0; slot < table; slot += 4) {
+    std::array<std::string_view, kEnding + 1> parts;
+    // An attribute is a byte with its kind and length, and then its value. Kind 0 is the end.
+    size_t at = table + FieldAt<uint32_t>(index, slot);
+    for (int count = 0; count < 8 && FieldAt<uint8_t>(index, at) >= 8; ++count) {
+      const uint64_t head = FieldAt<uint8_t>(index, at++), kind = head >> 3;
+      uint32_t value = 0;
+      for (size_t byte = 0; byte <= (head & 7); ++byte)
+        value = value << 8 | FieldAt<uint8_t>(index, at++);
+      if (kind >= parts.size() || strings_at + value >= index.size()) continue;
+      const std::string_view text = std::string_view(index).substr(strings_at + value, PATH_MAX);
+      parts[kind] = text.substr(0, text.find('\0'));
+    }
+    if (parts[kEnding] == "class") Add(fmt::format("{}/{}.class", parts[kFolder], parts[kStem]));
   }
+  return true;
 }
 
 }  // namespace stitch

@@ -17,7 +17,7 @@ std::filesystem::path AsSeenBy(const std::filesystem::path& folder,
 std::filesystem::path ScriptOf(const std::filesystem::path& folder);
 
 // The class files below the places on a JVM's command line and below its working folder, but for
-// those that it may have written, and its open archives.
+// those that it may have written, and its open archives. A runtime image counts as one.
 struct JavaCode {
   std::vector<std::filesystem::path> classes;
   std::vector<std::filesystem::path> archives;
@@ -40,6 +40,8 @@ class ClassFiles {
  private:
   void Add(std::string_view path);
   void ReadArchive(int file, uint64_t begin, uint64_t end, bool nested);
+  // Returns false if it is no runtime image, as `lib/modules` is.
+  bool ReadImage(int file);
 
   std::vector<uint64_t> hashes_;  // Of paths such as "com/shop/Cart.class", in order.
 };

@@ -198,8 +198,10 @@ uint64_t CodeIdOf(uint32_t pid) {
   const fs::path folder = ProcFolder(pid);
   const uint64_t program = StampOf(folder / "exe");
   if (program == 0) return 0;
-  const fs::path script = ScriptOf(folder);
-  if (!script.empty()) return Mix(program, StampOf(script));
+  // What Java is told to run says little of its classes, and a script that is not found nothing.
+  const bool is_java = ReadTracedLink(folder / "exe").filename().native().starts_with("java");
+  const uint64_t script = is_java ? 0 : StampOf(ScriptOf(folder));
+  if (script != 0) return Mix(program, script);
   // Its arguments and its folder may choose its modules or classes.
   const struct stat start = StatTraced(folder / "cwd");
   return Mix(Mix(program, HashBytes(TextInProc(folder / "cmdline"))),

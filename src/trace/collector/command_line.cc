@@ -10,28 +10,46 @@ namespace {
 
 // Each list has a blank after each of its words.
 struct Interpreter {
-  std::string_view names;     // Without their versions.
-  std::string_view valued;    // Options that take a value.
-  std::string_view instead;   // Those that give it something to run in place of a script.
-  bool joins_letters = true;  // As in "-uWignore".
-  std::string_view verbs{};   // Those that may come before the script.
+  std::string_view names;       // Without their versions.
+  std::string_view valued;      // Options that take a value.
+  std::string_view instead;     // Those that give it something to run in place of a script.
+  bool joins_letters = true;    // As in "-uWignore".
+  std::string_view verbs{};     // Those that may come before the script.
+  std::string_view attached{};  // Letters whose value, if any, is the rest of their word.
 };
 
 constexpr auto kInterpreters = std::to_array<Interpreter>({
     {"python pypy platform-python ", "-W -X --check-hash-based-pycs ", "-c -m "},
     {"node nodejs bun deno ",
-     "-r --require --import --loader --experimental-loader --preload --env-file "
-     "--env-file-if-exists -c --config --experimental-config-file -C --conditions --title "
-     "--watch-path --inspect-port --input-type --openssl-config --redirect-warnings "
-     "--disable-warning --import-map --cwd ",
+     "-C -c -r --allow-fs-read --allow-fs-write --build-snapshot-config --cert --conditions "
+     "--config --cpu-prof-dir --cpu-prof-interval --cpu-prof-name --cwd --debug-port --define "
+     "--diagnostic-dir --disable-proto --disable-warning --dns-result-order --env-file "
+     "--env-file-if-exists --es-module-specifier-resolution --experimental-config-file "
+     "--experimental-default-type --experimental-loader --experimental-policy "
+     "--experimental-sea-config --experimental-specifier-resolution --heap-prof-dir "
+     "--heap-prof-interval --heap-prof-name --heapsnapshot-near-heap-limit --heapsnapshot-signal "
+     "--http-parser --icu-data-dir --import --import-map --input-type --inspect-port "
+     "--inspect-publish-uid --loader --localstorage-file --location --log-level "
+     "--max-http-header-size --max-old-space-size-percentage "
+     "--network-family-autoselection-attempt-timeout --openssl-config --policy-integrity --port "
+     "--preload --redirect-warnings --report-dir --report-directory --report-filename "
+     "--report-signal --require --secure-heap "
+     "--secure-heap-min --security-revert --security-reverts --seed --snapshot-blob --title "
+     "--tls-cipher-list --tls-keylog --trace-event-categories --trace-event-file-pattern "
+     "--trace-require-module --tsconfig-override --unhandled-rejections --use-largepages "
+     "--v8-pool-size --watch-kill-signal --watch-path ",
      "-e --eval -p --print --run ", false, "run serve "},
-    {"ruby ", "-r -I -C -E --encoding --enable --disable ", "-e "},
+    {"ruby ",
+     "-r -I -C -X -E --encoding --external-encoding --internal-encoding --enable --disable "
+     "--backtrace-limit --crash-report --dump --parser ",
+     "-e ", true, "", "-W -F -i -x "},
     {"php ", "-c -d -S -t -z --php-ini --define --server --docroot ", "-r -B -R -E --run "},
-    {"perl ", "-I -M -m ", "-e -E "},
+    {"perl ", "-I -M -m ", "-e -E ", true, "", "-C -D -F -i -x "},
     {"sh bash dash ash ksh zsh busybox ", "-o -O --rcfile --init-file ", "-c -s ", true, "sh ash "},
     {"java ",
      "-cp -classpath --class-path -p --module-path --upgrade-module-path --add-modules "
-     "--add-opens --add-exports --add-reads --patch-module --source ",
+     "--add-opens --add-exports --add-reads --patch-module --source --limit-modules "
+     "--enable-native-access ",
      "-jar -m --module ", false},
 });
 
@@ -47,10 +65,13 @@ std::string ScriptOf(const Interpreter& interpreter, std::span<const std::string
     if (!word.starts_with('-')) return word;
     std::string option = word.substr(0, word.find('='));
     bool has_value = option != word;
+    std::ranges::replace(option, '_', '-');  // Node.js takes either.
     if (interpreter.joins_letters && !word.starts_with("--")) {
       const auto letter = std::find_if(word.begin() + 1, word.end() - 1, [&](char one) {
         const std::string alone = {'-', one};
-        return Lists(interpreter.valued, alone) || Lists(interpreter.instead, alone);
+        // A colon starts a value too, as in "-d:Trace".
+        return one == ':' || Lists(interpreter.valued, alone) ||
+               Lists(interpreter.instead, alone) || Lists(interpreter.attached, alone);
       });
       option = {'-', *letter};
       has_value = letter + 1 != word.end();

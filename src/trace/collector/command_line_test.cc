@@ -25,6 +25,16 @@ TEST(CommandLine, TheScriptIsWhatTheInterpreterRuns) {
     EXPECT_EQ(ScriptIn(line), "APP") << line;
 }
 
+TEST(CommandLine, AnOptionsValueHidesNoScript) {
+  for (const char* line :
+       {"ruby -W:no-deprecated APP", "ruby -wW:performance APP", "ruby -W APP", "ruby -i.save APP",
+        "ruby --backtrace-limit 9 APP", "perl -d:Trace APP", "perl -CE APP",
+        "node --max-http-header-size 32768 APP", "node --unhandled_rejections warn APP",
+        "node --dns-result-order ipv4first --inspect APP settings.js",
+        "java --enable-native-access ALL-UNNAMED APP"})
+    EXPECT_EQ(ScriptIn(line), "APP") << line;
+}
+
 TEST(CommandLine, SettingsAndInputAreNoScript) {
   for (const char* line :
        {"python3 -m gunicorn -c settings.py", "python3 -mgunicorn settings.py",

@@ -28,11 +28,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 2> kStartsOfCode = {"\177ELF", "#!"};
+// The last is that of a Java runtime image.
+constexpr std::array<std::string_view, 3> kStartsOfCode = {"\177ELF", "#!", "\xda\xda\xfe\xca"};
 constexpr auto kEndingsOfCode = std::to_array<std::string_view>(
-    {".class", ".jar",    ".java",  ".war", ".py",  ".pyc",  ".php", ".phtml",
-     ".inc",   ".module", ".theme", ".rb",  ".ru",  ".rake", ".js",  ".mjs",
-     ".cjs",   ".jsx",    ".ts",    ".mts", ".cts", ".tsx",  ".pl",  ".sh"});
+    {".class", ".jar",   ".java", ".war",    ".py",    ".pyc", ".pyz", ".pex",  ".egg", ".whl",
+     ".php",   ".phtml", ".inc",  ".module", ".theme", ".rb",  ".ru",  ".rake", ".js",  ".mjs",
+     ".cjs",   ".jsx",   ".ts",   ".mts",    ".cts",   ".tsx", ".pl",  ".sh"});
 constexpr std::array<std::string_view, 2> kOpenedInProc = {"maps", "mem"};
 constexpr std::array<std::string_view, 5> kReadInProc = {"cmdline", "io", "stat", "status",
                                                          "syscall"};

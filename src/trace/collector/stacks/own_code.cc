@@ -10,6 +10,7 @@
 #include "trace/collector/proc.h"
 #include "trace/collector/stacks/closed_file.h"
 #include "trace/collector/thread_names.h"
+#include "trace/collector/zip_directory.h"
 
 namespace stitch {
 namespace {
@@ -66,26 +67,46 @@ void ForEachWord(std::string_view text, const auto& visit) {
 
 // Through a clerk, so that a file server that dies meanwhile holds up no other program's names.
 // Nothing if it cannot be read.
-std::optional<std::string> SourceAt(const fs::path& path) {
+std::optional<std::string> BytesOf(const fs::path& path, uint64_t offset, uint64_t most) {
   std::string text;
-  while (text.size() < kLongestSource) {
-    const TracedPart part = PartOfTraced(path, text.size());
+  while (text.size() < most) {
+    const TracedPart part = PartOfTraced(path, offset + text.size());
     if (part.file.st_ino == 0) return std::nullopt;
-    text += part.bytes;
-    if (part.bytes.empty() || std::cmp_greater_equal(text.size(), part.file.st_size)) break;
+    text += part.bytes.substr(0, most - text.size());
+    if (part.bytes.empty() || std::cmp_greater_equal(offset + text.size(), part.file.st_size))
+      break;
   }
   return text;
 }
 
+std::optional<std::string> SourceAt(const fs::path& path) {
+  return BytesOf(path, 0, kLongestSource);
+}
+
 // The archive that holds `path`, or the bytecode that was shipped without it.
-struct stat StatOfPacked(fs::path path, int error) {
-  if (error != ENOTDIR)
-    return path.extension() == ".py" ? StatTraced(path += "c") : (struct stat){};
-  struct stat status{};
+fs::path HolderOf(fs::path path, int error) {
+  if (error != ENOTDIR) return path.extension() == ".py" ? path += "c" : fs::path();
   do {
-    status = StatTraced(path = path.parent_path());
-  } while (status.st_ino == 0 && errno == ENOTDIR);
-  return status;
+    path = path.parent_path();
+  } while (StatTraced(path).st_ino == 0 && errno == ENOTDIR);
+  return path;
+}
+
+// The text of `path` in the ZIP archive `holder`, which is empty if that has no such file. Nothing
+// if it is there only as bytecode or cannot be unpacked, or `holder` is of another kind.
+std::optional<std::string> ZippedSource(const fs::path& path, const fs::path& holder, off_t size) {
+  const std::string name = path.lexically_relative(holder).lexically_normal();
+  const ReadBytes read = [&](uint64_t offset, uint64_t most) {
+    return BytesOf(holder, offset, most).value_or("");
+  };
+  std::optional<ZipMember> source;
+  bool is_compiled = false;
+  const bool is_zip = ForEachInZip(read, 0, size, [&](const ZipMember& member) {
+    if (member.name == name) source = member;
+    is_compiled |= member.name == name + "c";
+  });
+  if (source && !name.ends_with(".pyc")) return source->Unpack(read, kLongestSource);
+  return is_zip && !source && !is_compiled ? std::optional<std::string>("") : std::nullopt;
 }
 
 }  // namespace
@@ -128,7 +149,8 @@ const OwnCode::File* OwnCode::Learn(const StackFrame& frame, uint32_t pid) {
   struct stat status = StatTraced(path);
   const int error = errno;
   const bool packed = status.st_ino == 0;
-  if (packed) status = StatOfPacked(path, error);
+  const fs::path holder = packed ? HolderOf(path, error) : fs::path();
+  if (!holder.empty()) status = StatTraced(holder);
   // Another of the family may yet show it.
   if (status.st_ino == 0 && !IsRunning(pid)) return nullptr;
   if (frame.is_entry && authorship_.NoteEntry(status, frame.file)) files_ = {};
@@ -137,11 +159,13 @@ const OwnCode::File* OwnCode::Learn(const StackFrame& frame, uint32_t pid) {
   if (!S_ISREG(status.st_mode) || !authorship_.WasGiven(status, frame.file, !frame.own)) {
     file = {.checked = file.checked};
   } else if (std::exchange(file.stamp, StampOf(status)) != StampOf(status)) {
-    file.kind = packed ? File::Kind::kPacked : File::Kind::kRead;
-    Add(fs::path(frame.file).filename().native());
-    const std::optional<std::string> text = packed ? "" : SourceAt(path);
+    const std::optional<std::string> text =
+        packed ? ZippedSource(path, holder, status.st_size) : SourceAt(path);
+    file.kind = packed && !text ? File::Kind::kPacked : File::Kind::kRead;
+    // Generated code can claim a file that its archive lacks.
+    if (!packed || text != "") Add(fs::path(frame.file).filename().native());
     Add(text.value_or(""));
-    if (!text) file.stamp = 0;  // For another try.
+    if (!packed && !text) file.stamp = 0;  // For another try.
   }
   return &file;
 }

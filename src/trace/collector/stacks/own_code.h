@@ -32,7 +32,7 @@ class OwnCode {
     enum class Kind : uint8_t {
       kNoCode,  // It is absent, or the program may have written it.
       kRead,
-      kPacked,  // In an archive or compiled, so its words cannot be read.
+      kPacked,  // Compiled, or in an archive that is no ZIP, so its words cannot be read.
     } kind = Kind::kNoCode;
     uint64_t stamp = 0;
     Nanos checked = 0;
