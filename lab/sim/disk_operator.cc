@@ -4,8 +4,16 @@
 #include "lab/sim/rig.h"
 
 namespace stitch::trials {
+namespace {
 
-DiskOperator::DiskOperator(Rig& rig) : rig_(rig), first_disk_(rig.options().node.disk) { Look(); }
+// Of the random faults. On any larger disk the hosts' checkpoints must fit with no help.
+constexpr uint64_t kSmallestDisk = 512 << 10;
+
+}  // namespace
+
+DiskOperator::DiskOperator(Rig& rig) : rig_(rig), first_disk_(rig.options().node.disk) {
+  if (first_disk_ <= kSmallestDisk) Look();
+}
 
 void DiskOperator::Look() {
   rig_.world.After(kSecond, [this] { Look(); });
