@@ -22,6 +22,8 @@ To see why stitch has its shape, read these five first: [whose request](slicer/w
 | Where did the collector's CPU and memory go? | [The collector sleeps, and its rings grow only in bursts](collector/sleeping-collector.md) |
 
 Also:
+[Whose code vouches for a word](collector/whose-code-vouches.md);
+[What is copied of an HTTP/1 request](collector/what-is-copied-of-a-request.md);
 [A collector with no rights](collector/no-rights.md);
 [Guarding a probed file without stopping its writer](collector/rewritten-files.md);
 [Probes that came too late](collector/late-probes.md);
@@ -73,6 +75,8 @@ Also:
 | What makes slicing quick? | [The slicer's speed](slicer/slicer-speed.md) |
 
 Also:
+[Groups of holders](slicer/groups-of-holders.md);
+[How far only plaintext bounds a message](slicer/only-plaintext-bounds-a-message.md);
 [Two threads that wake each other are no convoy](slicer/false-convoys.md);
 [False proofs](slicer/false-proofs.md);
 [Rivals that were in sight and got no doubt](slicer/rivals-in-sight.md);
@@ -151,6 +155,10 @@ Designs that have been replaced, in whole or in part:
 | Where does an answer's time go on busy stitchers? | [Answers' age on busy stitchers](cluster/age-under-quotas.md) |
 
 Also:
+[One rule for the wait](cluster/one-rule-for-the-wait.md);
+[One rule for "the same host"](cluster/the-same-host.md);
+[What a rebuild keeps](cluster/what-a-rebuild-keeps.md);
+[Who may go on from what etcd has](cluster/who-may-go-on.md);
 [One account of the disk, and the order in which things give way](cluster/one-disk-account.md);
 [Agreed time](cluster/agreed-time.md);
 [The baseline, and what limits scale](cluster/baseline-and-scale.md);
@@ -202,6 +210,7 @@ Also:
 | What must a verdict name, so that someone can act? | [Who occupies a wait](answers/who-occupies-a-wait.md) |
 
 Also:
+[One record for each incident](answers/one-record-for-each-incident.md);
 [A page that holds still, and admits when it is old](answers/a-page-that-holds-still.md);
 [Rounds, not bytes](answers/answer-speed.md);
 [Bursts, pauses and starts](answers/bursts-and-starts.md);
@@ -268,6 +277,7 @@ Also:
 | Why did tests fail by chance? | [Tests that fail by chance](lab/tests-that-fail-by-chance.md) |
 
 Also:
+[Tests that changed for 0.7.0](lab/changed-tests-of-0.7.0.md);
 [The simulation asserts progress](lab/the-simulation-asserts-progress.md);
 [Checking 0.4.0 from outside](lab/checking-0.4.0.md);
 [Checking the new join from outside](lab/checking-the-new-join.md);
