@@ -65,3 +65,9 @@ Any member that had joined before the copy's start could end the suspicion of a 
 Of the last 2,700 fresh seeds five failed: these four, and 931635, another drain. The test in the gate leaves out drains and full or failing disks, or these known bugs would make it depend on luck. `simulate --amnesia` still draws them.
 
 Folders with flipped bits are left out of this mode: a history that has lost its end counts like a whole one.
+
+## What the outside check of these fixes found
+
+- **A new folder undid a majority.** It was left out of the votes but not of the members, so two of three became two of four, and the cluster stopped. It now counts neither way. `History.ANewStitcherTakesNoMajorityAway`.
+- **Being all that lives proves less than we thought.** The half that is marked down can start, register, and go on by the collectors' word. If etcd loses that, the first half is again all that lives. It ignored the collectors' later seal, and lost 23,342 events or locked the other half out. Collectors now overrule it, and get 3 s to call, which such a half now waits at its start. So the promise's exception is wider than 6 s: if no collector that the other half served is heard, this half still goes on. `History.AHalfThatWasAllThatLivedStillHeedsCollectors`.
+- **A collector counted its cluster's members only once.** One from the first days took an empty stitcher for a whole new cluster. It now counts every 3 s, and notes a change in its spool. A collector that was stopped cleanly keeps no note of its cluster, and is still like a new one.

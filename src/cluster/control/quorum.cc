@@ -9,6 +9,8 @@ namespace {
 
 constexpr Nanos kTickInterval = 200 * kMillisecond;
 constexpr int kTicksToComplain = 25;
+// A collector that runs has called by then.
+constexpr Nanos kHearing = 3 * kSecond;
 // A member whose store has gone back counts it as silent.
 constexpr Nanos kSoundWithin = 1500 * kMillisecond;
 
@@ -21,27 +23,37 @@ Quorum::Quorum(Loop& loop, Control& control, Peers& peers)
 
 void Quorum::Start() {
   started_ = true;
-  since_ = control_.unbroken_since();
+  NoteBreak();
   Tick();
+}
+
+void Quorum::NoteBreak() {
+  since_ = control_.unbroken_since();
+  turn_then_ = control_.latest().turn();
+  hears_until_ = loop_.Steady() + kHearing;
+  sure_ = false;
+  witnesses_.clear();
 }
 
 bool Quorum::Holds() {
   if (control_.options().lone) return true;
   if (!started_ || control_.silence() > Control::kLongestBreak) return false;
-  if (std::exchange(since_, control_.unbroken_since()) != control_.unbroken_since()) {
-    sure_ = false;
-    witnesses_.clear();
+  if (since_ != control_.unbroken_since()) {
+    NoteBreak();
     loop_.Post([this] { peers_.Announce(); });  // For their answers.
   }
   const bool told = std::ranges::any_of(peers_.watchers(), [&](NodeId node) {
     return node != control_.self() && IsPresent(node) && peers_.BeatOf(node).has_quorum();
   });
+  // Once the others are marked down and seals have followed, stopping would save nothing.
+  const bool has_gone_on = control_.shown().turn() > turn_then_ && HasAllLiveMembers();
   // Only a watcher hears all members.
-  if (peers_.IsWatcher(control_.self()) ? HasEnoughMembers() : told) {
+  if (peers_.IsWatcher(control_.self()) ? HasMostMembers() || has_gone_on : told) {
     furthest_.Clear();
     return sure_ = true;
   }
-  sure_ = sure_ || told || HasAllCollectors();
+  sure_ = sure_ || told ||
+          (loop_.Steady() >= hears_until_ && (HasAllLiveMembers() || HasAllCollectors()));
   return sure_ && !IsBehindCollectors();
 }
 
@@ -91,15 +103,21 @@ bool Quorum::IsPresent(NodeId node) const {
                                      peers_.BeatOf(node).meta_silence() < kSoundWithin);
 }
 
-bool Quorum::HasEnoughMembers() const {
+// A new folder is neither for nor against.
+bool Quorum::HasMostMembers() const {
   int settled = 0;
-  bool all_live = true;
+  int present = 0;
   for (const pb::Member& member : control_.state().members()) {
-    const bool present = IsPresent(member.id());
-    settled += present && IsSettled(member);
-    all_live &= present || !member.live();
+    settled += IsSettled(member);
+    present += IsSettled(member) && IsPresent(member.id());
   }
-  return all_live || 2 * settled > control_.state().members_size();
+  return 2 * present > settled;
+}
+
+bool Quorum::HasAllLiveMembers() const {
+  return std::ranges::all_of(control_.state().members(), [this](const pb::Member& member) {
+    return !member.live() || IsPresent(member.id());
+  });
 }
 
 // Whoever had a batch acknowledged by other members was given their seal with it.

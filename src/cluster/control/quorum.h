@@ -6,11 +6,11 @@
 // break:
 //
 //  - More than half of the members find nothing missing in the store. New folders do not count.
-//  - All members that the store marks live do, so that no others could have gone on without them.
+//  - All members that the store marks live do, and collectors have had time to call.
 //  - Every collector on the roster shows a signed seal that the store has.
 //  - A member that it hears is already sure.
 //
-// A collector that shows a later seal overrules the last two.
+// A collector that shows a later seal overrules the last three.
 #pragma once
 
 #include <set>
@@ -37,7 +37,9 @@ class Quorum {
   void Tick();
   // Whether the member has answered since the last break, and finds the store sound.
   bool IsPresent(NodeId node) const;
-  bool HasEnoughMembers() const;
+  bool HasMostMembers() const;
+  bool HasAllLiveMembers() const;
+  void NoteBreak();
   bool HasAllCollectors() const;
   bool IsBehindCollectors() const;
 
@@ -45,7 +47,9 @@ class Quorum {
   Control& control_;
   Peers& peers_;
   bool started_ = false;
-  Nanos since_ = 0;  // When the last break ended.
+  Nanos since_ = 0;         // When the last break ended.
+  uint64_t turn_then_ = 0;  // Of the latest seal.
+  Nanos hears_until_ = 0;   // Collectors get until then to show their seals.
   bool sure_ = false;
   std::set<HostId> witnesses_;  // Since then, while it is not sure.
   pb::SignedSeal furthest_;     // The highest number and version that any collector has shown.

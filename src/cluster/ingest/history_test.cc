@@ -231,6 +231,36 @@ class Disaster {
     if (lagged) EXPECT_EQ(ListRestores(node->state()).size(), 1);
   }
 
+  // The first half is marked down, and later has a turn of its own, which etcd loses.
+  void LetTheHalfThatWasDownHaveATurn() {
+    const auto each = [this](int first, void (sim::Machine::*act)()) {
+      for (int i = first; i < first + 2; ++i) (rig_.node(i).*act)();
+    };
+    each(0, &sim::Machine::Kill);
+    Watch(8 * kSecond);
+    each(2, &sim::Machine::Kill);
+    const MetaTable earlier = world_.etcd;
+    each(0, &sim::Machine::Restart);
+    AddHost();
+    Watch(20 * kSecond);
+    each(0, &sim::Machine::Kill);
+    world_.etcd = earlier;
+    each(2, &sim::Machine::Restart);
+    Watch(15 * kSecond);
+    each(0, &sim::Machine::Restart);
+    Watch(25 * kSecond);
+  }
+
+  // All stop, one host too. One stitcher stays away, and a new one starts before the others.
+  bool GoesOnWithAReplacement() {
+    hosts_[0]->Pause();
+    for (int i = 0; i < 3; ++i) rig_.node(i).Kill();
+    rig_.AddNode();
+    Watch(2 * kSecond);
+    for (int i = 1; i < 3; ++i) rig_.node(i).Restart();
+    return TakesOver(5 * kSecond);
+  }
+
   void ForceOut(int node) {
     pb::DrainRequest request;
     request.set_address(rig_.node(node).address());
@@ -423,6 +453,16 @@ TEST(History, HalfGoOnIfTheyHaveRunThroughoutOrEveryCollectorAgrees) {
     EXPECT_TRUE(
         Disaster(seed, nodes).OutlivesHalf(Disaster::Then::kTheOthersRestart, 15 * kSecond));
   }
+}
+
+TEST(History, AHalfThatWasAllThatLivedStillHeedsCollectors) {
+  for (const uint64_t seed : Seeds(6)) {
+    ASSERT_NO_FATAL_FAILURE(ExpectToSurvive(&Disaster::LetTheHalfThatWasDownHaveATurn, seed, 4));
+  }
+}
+
+TEST(History, ANewStitcherTakesNoMajorityAway) {
+  for (const uint64_t seed : Seeds(4)) EXPECT_TRUE(Disaster(seed, 3).GoesOnWithAReplacement());
 }
 
 TEST(History, HalfThatCannotTellGoOnOnceAnotherIsForcedOut) {

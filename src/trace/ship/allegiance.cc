@@ -80,7 +80,9 @@ void Allegiance::Identify(const std::string& address, std::function<void(pb::Clu
 void Allegiance::Heard(const std::string& address) {
   EndUsurpation();
   misdirected_ = nullptr;
-  if (!addresses_.insert(address).second) return;
+  // A collector runs on while its cluster grows.
+  const bool recounts = !host_.empty() && recounts_.Due(loop_.Steady());
+  if (!addresses_.insert(address).second && !recounts) return;
   const auto is_ours = [this](const std::string& seed) { return addresses_.contains(seed); };
   if (2 * std::ranges::count_if(seeds_, is_ours) > std::ssize(seeds_)) tentative_ = false;
   Identify(address, [this](const pb::ClusterReply& reply) {

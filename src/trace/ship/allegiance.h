@@ -93,6 +93,7 @@ class Allegiance final : public Network {
   bool calling_roll_ = false;
   Nanos forewarns_from_ = 0;
   Throttle roll_calls_{kRollPeriod};
+  Throttle recounts_{3 * kSecond};  // Of our cluster's members.
   Throttle complaints_{60 * kSecond};
 };
 

@@ -268,6 +268,9 @@ void Shipper::Tick() {
     if (spool_ && spool_->idle()) {
       std::ranges::for_each(uplinks_, &Uplink::KeepReceipt);
       spool_->KeepSeal(any_cluster_.seal());
+      const uint32_t members = network_.home().members();
+      const uint32_t noted = std::exchange(noted_members_, members);
+      if (noted != 0 && noted != members) spool_->NoteAgain();
     }
     for (auto* uplinks : {&uplinks_, &inherited_}) std::ranges::for_each(*uplinks, &Uplink::Reckon);
   }

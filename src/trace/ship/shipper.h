@@ -137,6 +137,7 @@ class Shipper {
   const Nanos started_ = loop_.Steady();
   Nanos clock_offset_ = loop_.Wall() - started_;
   uint64_t ticks_ = 0;
+  uint32_t noted_members_ = 0;  // Of our cluster, as the spool has them.
   bool was_refused_ = false;
   bool hopeless_ = false;
   // A restore may have taken away streams that had ended. It shows at a start, or in that the
