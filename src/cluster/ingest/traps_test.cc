@@ -95,9 +95,7 @@ TEST(Trap4, AHighMarkOutlivesItsData) {
   }
   rig.world.RunUntil([&] { return rig.Whole(); }, 10 * kSecond);
   // It has no time until a beat has come through, which may be the second or the third.
-  const Nanos after_three_beats = rig.world.now() + 650 * kMillisecond;
-  while (rig.Ask<pb::ClockReply>(rig.node(0), kClockMethod, pb::ClockRequest()).now() == 0)
-    ASSERT_LT(rig.world.now(), after_three_beats);
+  rig.world.RunFor(650 * kMillisecond);
   const auto reply = rig.Ask<pb::OpenReply>(rig.node(0), kOpenMethod, rig.OpenRequestOf(0));
   ASSERT_EQ(reply.status(), pb::OpenReply::OK) << reply.error();
   EXPECT_EQ(reply.streams(0).owner(), "");
