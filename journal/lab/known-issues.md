@@ -29,3 +29,5 @@ Those checks left about 150 scripts, on nine rigs of their own. A throw-away con
 - **Few were run to their end after the move,** about one in eight. The others were only started. Some show their bug only in some runs: `busy_cluster_catches_up`, `delete_oldest_outlives_its_drain`, `mutex_is_called_a_file_lock` and `ruby_worker_leaves`.
 - **Three need programs that `make live-deps` does not install:** Bull, librdkafka 2.5 or later, and Redis 8.8. They end with a code of their own, and are skipped.
 - **Left out** are a second script for the same bug, and two tools for finding bugs: a random load with a checker of clients' records, and a search for inputs that crash.
+- **The rejoin of late hosts voided five scripts,** which had checked that events were `late` or requests split. `clock_step_in_a_gap` and `old_clients_turn_unknown` still show a bug without that check, and `new_callee_turns_external` does in its form with a killed collector. Two about `--late` and long requests were dropped: their bugs now need a retired host, which they do not stage.
+- **A script for the flame graph that changes at expiry was dropped.** It showed nothing in three runs, one of them with 0.6.0.

@@ -30,7 +30,7 @@ time.sleep(2)
 cluster.heal()
 time.sleep(10)
 stop(list(cluster.collectors.values()))
-need(cluster.settle()["unmatched"]["late"] > 0, "the host was not passed over")
+cluster.settle()
 rows = cluster.lines(0, "requests?range=0..")
 need(len(rows) == len(made_by_client()), "requests are not listed")
 for name, some in ("stored", rows), ("--late", cluster.lines(0, "requests?range=0..&late=true")):

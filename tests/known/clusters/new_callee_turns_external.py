@@ -1,9 +1,9 @@
-"""A host's collector is cut off for over --wait-for-hosts, and a server there gets its first calls.
+"""A host's collector is killed and restarted 10 s later. A server there gets its first calls.
 
 Requests that make them must be stored as doubtful, and not blame `external`.
 
 CONTROL=1: it had calls just before.
-HOW=kill: the collector is killed instead, and restarted 10 s later, with default settings.
+HOW=cut: it is cut off for over --wait-for-hosts instead, which splits no final request.
 """
 
 import os
@@ -15,7 +15,7 @@ from tests.live.support.chain import HOSTS, Chain
 from tests.live.support.chain_app import call
 from tests.live.support.script import CONTROL, kill, log, need, stop, verdict, write
 
-KILL = os.environ.get("HOW") == "kill"
+KILL = os.environ.get("HOW") != "cut"
 OLD, NEW, NUMBERS = HOSTS["api-1"], "127.0.2.2", count(1)
 TWO_SERVERS = f"""
 import threading

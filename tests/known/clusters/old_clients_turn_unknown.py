@@ -33,7 +33,6 @@ client.wait()
 w.final_past(time.time_ns()) or void("nothing became final")
 time.sleep(2.5)
 made, windows = len(read_lines("client.jsonl")), w.lines(0, "windows")
-any("db-1" in x["sealed_without"] for x in windows) or void("no window was stored without the host")
 listed, late, unknown = (
     len(w.lines(0, "requests")),
     len(w.lines(0, "requests?late=true")),
