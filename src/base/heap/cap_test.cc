@@ -118,7 +118,8 @@ TEST(Cap, AHelperGetsWhatIsLeftOfTheLimitAndCountsUntilItIsForgotten) {
   UnderTheCap([] {
     Allocate(kLimit / 8 * 3);
     ASSERT_EQ(OverflowBytes(), 0);
-    const pid_t helper = vfork();  // NOLINT(*vfork): the overflow must not be shared.
+    // NOLINTNEXTLINE(*vfork,bugprone-unsafe-functions): the overflow must not be shared.
+    const pid_t helper = vfork();
     if (helper == 0) {
       dup2(CapDescriptor(), STDIN_FILENO);  // NOLINT(*Vfork)
       execl("/proc/self/exe", "helper", "--gtest_also_run_disabled_tests",
