@@ -32,6 +32,7 @@ A fault test may only be replaced by one as strict, and an outsider must check t
 | `Scenes.AGroupHoldsALockForTheRequestsOfItsWitnesses` | It replaces a new test that asserted a wrong rule |
 | `every_alert_both_ways.py` | It exempts `StitchBatchesSetAside`, which needs a faulty build |
 | The gate's random faults | Those that wipe etcd leave out drains and full or failing disks, which meet two known bugs with tests of their own. The check of drains is looser there |
+| The guests' test of a stitcher's cgroup | It asks systemd for the stitcher's process, since the cgroup now has two |
 | `readers/moved_folder` | Removed: moving all folders at once is now listed as a restore |
 | `clock_step_in_a_gap`, `old_clients_turn_unknown`, `new_callee_turns_external` | Two have lost a precondition that the rejoin made impossible. The third now kills the collector |
 

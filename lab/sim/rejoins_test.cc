@@ -11,7 +11,6 @@
 namespace stitch::trials {
 namespace {
 
-
 // It takes nothing from the cluster: one slicer for each host, and one linker.
 std::map<Window, uint64_t> DigestsOfAPlainJoin(const Rig& rig) {
   LocalJoin join(1, kSkewWindows);

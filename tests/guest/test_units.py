@@ -84,7 +84,8 @@ def test_a_stitcher_that_may_not_count_its_faults_is_held_to_its_memory_by_its_c
         until stitch status; do sleep 1; done"""
     )
     group = "/sys/fs/cgroup/system.slice/stitch-serve.service/stitcher"
-    pid = guest.run(f"cat {group}/cgroup.procs").strip()
+    pid = guest.run("systemctl show --property MainPID --value stitch-serve").strip()
+    assert pid in guest.run(f"cat {group}/cgroup.procs").split()
     guest.start("stitch replay --cluster 127.0.0.1:7400 --speed max load")
 
     def event(name):
